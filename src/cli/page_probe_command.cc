@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
-#include "fuse/coherence/page_probe.h"
+#include "fuse/own_calls/page_probe.h"
 
 namespace hivefs {
 namespace {

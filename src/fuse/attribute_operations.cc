@@ -4,10 +4,10 @@
 
 #include "async/wait.h"
 #include "fuse/caller/caller_groups.h"
-#include "fuse/coherence/own_requests.h"
 #include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount/mount_control.h"
+#include "fuse/own_calls/own_requests.h"
 #include "protocol/inode_update.h"
 
 namespace hivefs {

@@ -5,9 +5,9 @@
 
 #include "async/wait.h"
 #include "fuse/caller/caller_groups.h"
-#include "fuse/coherence/own_requests.h"
 #include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
+#include "fuse/own_calls/own_requests.h"
 #include "protocol/inode_update.h"
 
 namespace hivefs {
@@ -53,7 +53,7 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   if ((flags & O_ACCMODE) != O_RDONLY)
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
   const auto will_truncate = [&request] {
-    return request.context().device.GetNodeAccess().IsInTruncatingOpen(request.thread_id());
+    return request.context().device.GetCallerInspector().IsInTruncatingOpen(request.thread_id());
   };
   const OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, will_truncate));
@@ -110,12 +110,12 @@ std::optional<Future<pid_t>> StartWriterLookup(FuseRequest& request) {
   const Result<FileState> state = request.filesystem().GetFileState(request.inode());
   if (state.ok() && state->is_owned) return std::nullopt;
   request.extras().writer_id = request.thread_id();
-  return request.context().device.GetNodeAccess().GetProcessId(request.thread_id());
+  return request.context().device.GetCallerInspector().GetProcessId(request.thread_id());
 }
 
 Status CheckWriter(FuseRequest& request) {
   const pid_t writer_id = request.extras().writer_id;
-  if (writer_id != 0 && request.context().device.GetNodeAccess().HasProcessExited(writer_id)) {
+  if (writer_id != 0 && request.context().device.GetCallerInspector().HasProcessExited(writer_id)) {
     return Status::FromErrno(EINTR, "the process that submitted the write has exited");
   }
   return {};
@@ -176,7 +176,7 @@ Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
   if (!context.files.withdrawn_writes().MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
   request.extras().is_dropping_pages = true;
   const CallerState caller = co_await context.environment.RunOnWorker(
-      std::bind_front(context.device.GetCallerProbe(), request.thread_id()));
+      std::bind_front(context.device.GetCallerInspector().GetCallerProbe(), request.thread_id()));
   if (caller != CallerState::kAlive)
     co_await context.files.withdrawn_writes().DropWithdrawnWrite(request.node());
   request.extras().is_dropping_pages = false;

@@ -5,9 +5,9 @@
 #include <cstdio>
 #include <span>
 
-#include "fuse/coherence/own_requests.h"
 #include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
+#include "fuse/own_calls/own_requests.h"
 
 namespace hivefs {
 namespace {

@@ -16,7 +16,7 @@ struct CallerGroups {
 
 Task<CallerGroups> GetCallerGroups(FuseRequest& request) {
   const auto groups =
-      co_await AwaitFor(kGroupQueryTimeout, request.context().device.GetNodeAccess().GetGroups(
+      co_await AwaitFor(kGroupQueryTimeout, request.context().device.GetCallerInspector().GetGroups(
                                                 request.thread_id(), request.GetCaller().uid));
   CallerGroups result;
   if (groups && *groups) result = {**groups, true};

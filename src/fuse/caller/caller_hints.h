@@ -3,7 +3,7 @@
 // What /proc shows of a request's caller. Each result is the cautious one if /proc does not show
 // the thread. The functions may block on the caller, so the main loop must not call them.
 
-#include "fuse/coherence/node_access.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace hivefs {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "fuse/coherence/position_guard.h"
 #include "fuse/files/file_mappings.h"
 #include "fuse/files/file_ranges.h"
 #include "fuse/files/file_sizes.h"
+#include "fuse/files/position_guard.h"
 #include "fuse/files/withdrawn_writes.h"
 
 namespace hivefs {
@@ -55,7 +55,7 @@ class FileHandles {
   FileUpdater& updater_;
   Parts parts_;
   const DirectIoMode& direct_io_mode_;
-  PositionGuard positions_{device_.GetNodeAccess()};
+  PositionGuard positions_{device_.GetCallerInspector()};
 };
 
 }  // namespace hivefs

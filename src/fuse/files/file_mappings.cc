@@ -3,8 +3,8 @@
 #include <fcntl.h>
 
 #include "async/wait.h"
-#include "fuse/coherence/own_requests.h"
 #include "fuse/files/write_call.h"
+#include "fuse/own_calls/own_requests.h"
 
 namespace hivefs {
 namespace {

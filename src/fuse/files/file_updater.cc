@@ -290,7 +290,7 @@ Task<> FileUpdater::LockInode(KernelFileInodePointer node) {
 
 Future<InodeLockUse> FileUpdater::GetInodeLockUse(pid_t thread_id) {
   if (is_stopped_) return MakeReadyFuture(InodeLockUse::kNone);
-  return device_.GetNodeAccess().GetInodeLockUse(thread_id);
+  return device_.GetCallerInspector().GetInodeLockUse(thread_id);
 }
 
 }  // namespace hivefs

@@ -86,7 +86,7 @@ class FileUpdater {
 
   Filesystem& filesystem_;
   FuseDevice& device_;
-  PaddedPageReaders readers_{device_.GetNodeAccess()};
+  PaddedPageReaders readers_{device_.GetCallerInspector()};
   int blocked_store_count_ = 0;  // The size stores that await a page lock, in one thread each.
   bool is_stopped_ = false;
   TaskScope tasks_;

@@ -43,7 +43,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
     // A plain write call is synchronous, so the size need not wait until it has the ownership.
     lock_probe.emplace().Spawn([&]() -> Task<> {
       co_await SleepFor(FileUpdater::kInodeLockTimeout);
-      const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(call.thread_id);
+      const AppendFlag flag = co_await device_.GetCallerInspector().GetAppendFlag(call.thread_id);
       if (flag != AppendFlag::kNone || is_answered || write.HasOpenFlag(O_NONBLOCK)) co_return;
       locked_request.emplace(file);
       updater_.RunActions(node);
@@ -176,7 +176,8 @@ Task<std::optional<AppendCall>> FileWrites::FindAppendCall(WriteCall& write, Fil
       (write.range.begin != node.file.size() || node.appends.plain_writer_ == handle)) {
     co_return std::nullopt;
   }
-  auto call = co_await device_.GetNodeAccess().FindAppendCall(write.thread_id, has_append_mode);
+  auto call =
+      co_await device_.GetCallerInspector().FindAppendCall(write.thread_id, has_append_mode);
   if (!call) {
     if (!has_append_mode && write.MayHaveSuccessor()) node.appends.plain_writer_ = handle;
     co_return call;

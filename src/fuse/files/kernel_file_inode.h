@@ -10,7 +10,7 @@
 #include "client/inodes/filesystem_types.h"
 #include "client/kernel/kernel_file.h"
 #include "client/kernel/node_table.h"
-#include "fuse/coherence/revocable_buffer.h"
+#include "fuse/own_calls/revocable_buffer.h"
 
 namespace hivefs {
 

@@ -42,15 +42,15 @@ Task<Status> OutdatedSizeGuard::AdmitTruncation(FileCall call, uint64_t size,
 
 Task<bool> OutdatedSizeGuard::IsFtruncate(FileCall call, KernelFileInodePointer node,
                                           uint64_t size) {
-  NodeAccess& access = device_.GetNodeAccess();
+  CallerInspector& inspector = device_.GetCallerInspector();
   if (!node->file.MayHaveRemoteBytesFrom(size)) {
-    const CallKind kind = co_await access.GetCallKind(call.thread_id);
+    const CallKind kind = co_await inspector.GetCallKind(call.thread_id);
     if (!node->file.MayHaveRemoteBytesFrom(size)) co_return kind == CallKind::kFtruncate;
   }
   // SETATTR has no open flags, so those of the caller's descriptor must be the handle's.
   const auto is_writable = [](const auto& item) { return item.second.is_writable; };
   if (std::ranges::count_if(node->file.handles(), is_writable) != 1) co_return false;
-  co_return co_await access.HasExplicitOffset({call.thread_id, node->inode, size, true});
+  co_return co_await inspector.HasExplicitOffset({call.thread_id, node->inode, size, true});
 }
 
 Task<> OutdatedSizeGuard::CorrectSize(KernelFileInodePointer node, InterruptFlag interrupt) {
@@ -93,7 +93,7 @@ Task<Result<bool>> OutdatedSizeGuard::IsAppend(WriteCall& write) {
       file.IsOutdatedSize(offset) || (has_append_mode && file.kernel_size().Contains(offset));
   if (!may_be_old_size) co_return false;
   if (has_append_mode) {
-    const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
+    const AppendFlag flag = co_await device_.GetCallerInspector().GetAppendFlag(write.thread_id);
     write.may_be_misplaced = flag == AppendFlag::kNoAppend;
   } else {
     write.may_be_misplaced = !co_await IsPlainWrite(write);
@@ -109,14 +109,14 @@ Task<Result<bool>> OutdatedSizeGuard::IsAppend(WriteCall& write) {
 // With O_NONBLOCK or O_DIRECT, io_uring can write from the submitter's thread, whose system call is
 // then another one. Bytes of another host are replaced only after a proof of the call.
 Task<bool> OutdatedSizeGuard::IsPlainWrite(WriteCall& write) {
-  NodeAccess& access = device_.GetNodeAccess();
+  CallerInspector& inspector = device_.GetCallerInspector();
   const uint64_t offset = write.range.begin;
   if (write.HasOpenFlag(O_NONBLOCK)) co_return false;
   if (!write.node->file.MayHaveRemoteBytesFrom(offset)) {
-    co_return co_await access.GetAppendFlag(write.thread_id) != AppendFlag::kMayAppend;
+    co_return co_await inspector.GetAppendFlag(write.thread_id) != AppendFlag::kMayAppend;
   }
   if (write.HasOpenFlag(O_DIRECT)) co_return false;
-  co_return co_await access.HasExplicitOffset({write.thread_id, write.node->inode, offset});
+  co_return co_await inspector.HasExplicitOffset({write.thread_id, write.node->inode, offset});
 }
 
 }  // namespace hivefs

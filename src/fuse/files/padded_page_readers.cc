@@ -33,7 +33,8 @@ PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(KernelFileInode& n
   });
   if (reader == readers.end()) {
     if (readers.size() == readers.capacity()) {
-      std::erase_if(readers, [&](const Reader& each) { return access_.HasExited(each.thread_id); });
+      std::erase_if(readers,
+                    [&](const Reader& each) { return inspector_.HasExited(each.thread_id); });
       readers.reserve(2 * readers.size());
     }
     reader = readers.insert(readers.end(), {.handle = handle, .thread_id = thread_id});
@@ -126,7 +127,7 @@ Task<> PaddedPageReaders::Wait(KernelFileInode& node) {
 }
 
 Task<> PaddedPageReaders::ProbeReader(KernelFileInode& node, Reader probed) {
-  const std::optional<ReaderState> state = co_await access_.GetReaderState(probed.thread_id);
+  const std::optional<ReaderState> state = co_await inspector_.GetReaderState(probed.thread_id);
   const std::span<Reader> readers = GetReaders(node.id);
   const auto reader = std::ranges::find(readers, probed.version, &Reader::version);
   // If the probe has failed, the next one repeats it.

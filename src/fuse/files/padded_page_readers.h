@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/inodes/filesystem_types.h"
-#include "fuse/coherence/node_access.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/files/kernel_file_inode.h"
 
 namespace hivefs {
@@ -12,7 +12,7 @@ namespace hivefs {
 // stays known until that close, because its sendfile of a cached page sends no request.
 class PaddedPageReaders {
  public:
-  explicit PaddedPageReaders(NodeAccess& access) : access_(access) {}
+  explicit PaddedPageReaders(CallerInspector& inspector) : inspector_(inspector) {}
 
   // Precedes a reply to an open or to a read call.
   void Add(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
@@ -52,7 +52,7 @@ class PaddedPageReaders {
   void AwaitReader(Reader& reader);
   Task<> ProbeReader(KernelFileInode& node, Reader probed);
 
-  NodeAccess& access_;
+  CallerInspector& inspector_;
   absl::flat_hash_map<KernelNodeId, std::vector<Reader>> readers_;
   uint64_t last_version_ = 0;
   Notifier released_;

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/inodes/filesystem_types.h"
-#include "fuse/coherence/node_access.h"
+#include "fuse/own_calls/node_access.h"
 
 namespace hivefs {
 

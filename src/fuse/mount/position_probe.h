@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/coherence/position_guard.h"
+#include "fuse/files/position_guard.h"
 
 namespace hivefs {
 

@@ -58,7 +58,7 @@ Task<LookupPurpose> DirectoryMover::GetLookupPurpose(pid_t thread, std::string n
   if (kernel_.access().IsOwnThread(thread)) co_return LookupPurpose::kOther;
   const std::set<std::string> kernel_names = directories_.ListPossibleNames(directory);
   const auto purpose = co_await AwaitFor(
-      kMoveTimeout, kernel_.access().GetLookupPurpose(thread, name, kernel_names));
+      kMoveTimeout, kernel_.inspector().GetLookupPurpose(thread, name, kernel_names));
   co_return purpose.value_or(LookupPurpose::kUnknown);
 }
 
@@ -84,7 +84,7 @@ Task<> DirectoryMover::FollowMove(KernelNodeId node, std::optional<pid_t> thread
     // A rename checks permissions under the lock that makes each further attempt fail.
     if (thread) {
       const auto may_be_renaming =
-          co_await AwaitUntil(deadline, kernel_.access().MayBeRenaming(*thread));
+          co_await AwaitUntil(deadline, kernel_.inspector().MayBeRenaming(*thread));
       if (may_be_renaming.value_or(true)) co_return;
     }
     co_await SleepFor(kMoveRetryDelay);

@@ -51,7 +51,7 @@ void EntryCache::ConfirmReplies(const RequestHeader& request, bool holds_node_lo
 }
 
 void EntryCache::ConfirmExitedThreads() {
-  grants_.ConfirmExitedThreads(std::bind_front(&NodeAccess::HasExited, &kernel_.access()),
+  grants_.ConfirmExitedThreads(std::bind_front(&CallerInspector::HasExited, &kernel_.inspector()),
                                GetTime());
 }
 

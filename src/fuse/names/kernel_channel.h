@@ -27,6 +27,7 @@ class KernelChannel {
   void Stop() { is_stopped_ = true; }
   bool is_stopped() const { return is_stopped_; }
   NodeAccess& access() const { return device_.GetNodeAccess(); }
+  CallerInspector& inspector() const { return device_.GetCallerInspector(); }
 
   // Returns false if the kernel lacks `node`.
   bool InvalidateAttributes(KernelNodeId node) {

@@ -123,7 +123,7 @@ Task<Status> PathWalkGuard::WaitUntilUnusable(RequestHeader request, NameVersion
         now >= refusal_time && !is_unlocked && !IsUnlocked(request.node, request.thread);
     if (may_hold_lock && !call_kind) {
       const auto hint =
-          co_await AwaitFor(kCallKindTimeout, kernel_.access().GetCallKind(request.thread));
+          co_await AwaitFor(kCallKindTimeout, kernel_.inspector().GetCallKind(request.thread));
       call_kind = hint.value_or(CallKind::kUnknown);
       continue;
     }

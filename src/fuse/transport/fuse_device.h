@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "async/future.h"
-#include "fuse/caller/caller_state.h"
-#include "fuse/coherence/node_access.h"
+#include "fuse/caller/caller_inspector.h"
+#include "fuse/own_calls/node_access.h"
 #include "fuse/transport/fuse_notification.h"
 
 namespace hivefs {
@@ -19,7 +19,6 @@ class FuseDevice {
  public:
   virtual ~FuseDevice() = default;
 
-  virtual CallerProbe GetCallerProbe() = 0;
   // Like readv(2) of a non-blocking /dev/fuse.
   virtual ssize_t ReadMessage(std::span<const iovec> segments) = 0;
   // Follows EAGAIN from ReadMessage. It may complete spuriously.
@@ -35,6 +34,10 @@ class FuseDevice {
   virtual NodeAccess& GetNodeAccess() {
     static NodeAccess unreachable;
     return unreachable;
+  }
+  virtual CallerInspector& GetCallerInspector() {
+    static CallerInspector inspector;
+    return inspector;
   }
   // Expires the attributes and ACLs of a node, and makes the kernel discard those in the replies to
   // its earlier requests. Returns false if the kernel lacks the node.

@@ -149,7 +149,7 @@ Task<> FuseDispatcher::ScanRequests() {
 
 Task<CallerState> FuseDispatcher::ProbeCaller(pid_t thread_id) {
   co_return co_await context_.environment.RunOnWorker(
-      std::bind_front(context_.device.GetCallerProbe(), thread_id));
+      std::bind_front(context_.device.GetCallerInspector().GetCallerProbe(), thread_id));
 }
 
 // A direct write sends all its requests at once. None may apply after a cancelled one.
@@ -168,17 +168,18 @@ Task<> FuseDispatcher::CancelWritesOfThread(pid_t thread_id) {
 Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   FuseRequest& watched = *running_.at(request_number).request;
   const pid_t thread_id = watched.thread_id();
-  NodeAccess& access = context_.device.GetNodeAccess();
+  CallerInspector& inspector = context_.device.GetCallerInspector();
   // The process of a direct write can outlive its thread, such as an idle worker of io_uring.
   const pid_t known_writer_id = watched.extras().writer_id;
   pid_t writer_id = 0;
   TaskScope scope;
   if (watched.extras().is_direct_write) {
     scope.Spawn([&]() -> Task<> {
-      writer_id = co_await access.GetProcessId(known_writer_id != 0 ? known_writer_id : thread_id);
+      writer_id =
+          co_await inspector.GetProcessId(known_writer_id != 0 ? known_writer_id : thread_id);
       FuseRequest* request = FindUnansweredRequest(request_number);
-      // If /proc does not show the thread, `writer_id` may be no process id.
-      if (request != nullptr && (writer_id != thread_id || access.IsVisible(thread_id))) {
+      // If the thread has exited, `writer_id` may be no process id.
+      if (request != nullptr && (writer_id != thread_id || !inspector.HasExited(thread_id))) {
         request->extras().writer_id = writer_id;
       }
     });
@@ -186,7 +187,7 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
-    const bool has_thread_exited = writer_id != 0 && access.HasExited(thread_id);
+    const bool has_thread_exited = writer_id != 0 && inspector.HasExited(thread_id);
     const CallerState caller = co_await ProbeCaller(has_thread_exited ? writer_id : thread_id);
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
@@ -211,7 +212,7 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
     if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);
     // An exit does not await an io_uring write. This ends only a wait for another host's file.
-    if (writer_id != 0 && access.HasProcessExited(writer_id)) co_return interrupt.RecordSignal();
+    if (writer_id != 0 && inspector.HasProcessExited(writer_id)) co_return interrupt.RecordSignal();
   }
 }
 

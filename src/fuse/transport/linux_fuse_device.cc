@@ -16,7 +16,9 @@ LinuxFuseDevice::LinuxFuseDevice(bool allows_polling)
 Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
   clone_ = HIVEFS_TRY(CloneFuseDevice(descriptor, mount_point));
   notifier_threads_.Attach(clone_.get());
+  access_threads_.Attach(clone_.get());
   node_access_.Attach(std::move(mount_point), clone_.get());
+  caller_inspector_.SetDeviceNumber(node_access_.device_number());
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   descriptor_ = descriptor;
   watcher_.emplace(descriptor);
@@ -26,6 +28,7 @@ Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
 void LinuxFuseDevice::Detach() {
   relay_.Stop();
   notifier_threads_.Stop();
+  access_threads_.Stop();
   node_access_.Detach();
   clone_ = {};
   watcher_.reset();

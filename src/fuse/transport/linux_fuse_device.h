@@ -2,7 +2,8 @@
 
 #include <optional>
 
-#include "fuse/coherence/linux_node_access.h"
+#include "fuse/caller/linux_caller_inspector.h"
+#include "fuse/own_calls/linux_node_access.h"
 #include "fuse/transport/fuse_device.h"
 #include "fuse/transport/isolated_thread_pool.h"
 #include "fuse/transport/job_monitor.h"
@@ -21,16 +22,19 @@ class LinuxFuseDevice final : public FuseDevice {
   Status Attach(std::string mount_point, int descriptor);
   // Requires IsIdle.
   void Detach();
-  // True if no call of SendNotifications or NodeAccess is in progress.
-  bool IsIdle() { return notifier_threads_.GetWorkCount() == 0 && node_access_.IsIdle(); }
+  // True if no call of SendNotifications, NodeAccess or CallerInspector is in progress.
+  bool IsIdle() {
+    return notifier_threads_.GetWorkCount() + access_threads_.GetWorkCount() == 0 &&
+           node_access_.IsIdle();
+  }
 
-  CallerProbe GetCallerProbe() override { return ReadCallerState; }
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
   Future<bool> HasRunnableNotification() override;
   NodeAccess& GetNodeAccess() override { return node_access_; }
+  CallerInspector& GetCallerInspector() override { return caller_inspector_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   void RecordReply() override;
 
@@ -41,7 +45,9 @@ class LinuxFuseDevice final : public FuseDevice {
   std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
   PollingPolicy polling_;
   ReplyRelay relay_;
-  LinuxNodeAccess node_access_;
+  IsolatedThreadPool access_threads_{"fuse-access", 16};  // Detach ends its jobs.
+  LinuxNodeAccess node_access_{access_threads_};
+  LinuxCallerInspector caller_inspector_{access_threads_};
   JobMonitor notifier_jobs_;
   IsolatedThreadPool notifier_threads_{"fuse-notifier", 16};
 };

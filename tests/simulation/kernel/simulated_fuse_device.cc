@@ -33,14 +33,6 @@ SimulatedFuseDevice::SimulatedFuseDevice(Simulator& simulator, std::string host_
   kernel_.tasks.Spawn(ReclaimPeriodically());
 }
 
-CallerProbe SimulatedFuseDevice::GetCallerProbe() {
-  return [this](pid_t thread_id) {
-    const auto found = kernel_.threads.find(thread_id);
-    if (found == kernel_.threads.end()) return CallerState::kUnknown;
-    return found->second->is_killed ? CallerState::kDying : CallerState::kAlive;
-  };
-}
-
 ssize_t SimulatedFuseDevice::ReadMessage(std::span<const iovec> segments) {
   const std::optional<std::string> message = kernel_.connection.TakeMessage();
   if (!message) return FailWithErrno(EAGAIN);

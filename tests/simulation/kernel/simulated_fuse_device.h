@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/transport/fuse_device.h"
+#include "simulation/kernel/simulated_caller_inspector.h"
 #include "simulation/kernel/simulated_node_access.h"
 
 namespace hivefs::kernel_model {
@@ -14,7 +15,7 @@ class SimulatedFuseDevice final : public FuseDevice {
   Kernel& kernel() { return kernel_; }
 
   NodeAccess& GetNodeAccess() override { return node_access_; }
-  CallerProbe GetCallerProbe() override;
+  CallerInspector& GetCallerInspector() override { return caller_inspector_; }
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   Future<> WaitUntilReadable() override { return kernel_.connection.WaitForMessage(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
@@ -27,6 +28,7 @@ class SimulatedFuseDevice final : public FuseDevice {
 
   Kernel kernel_;
   SimulatedNodeAccess node_access_{kernel_};
+  SimulatedCallerInspector caller_inspector_{kernel_};
 };
 
 }  // namespace hivefs::kernel_model

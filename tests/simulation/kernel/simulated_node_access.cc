@@ -76,10 +76,6 @@ Future<> SimulatedNodeAccess::LockNode(KernelNodeId node) {
   return RunThread(std::bind_front(RemoveXattr, GetNodePath(node), kLockXattrName));
 }
 
-bool SimulatedNodeAccess::HasExited(pid_t thread_id) const {
-  return !IsOwnThread(thread_id) && !kernel_.threads.contains(thread_id);
-}
-
 Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const NodePath& path) {
   return RunThread([path](const Process& process) -> Task<PathTarget> {
     std::shared_ptr<Inode> inode = OpenByHandle(process.kernel, path.node);
@@ -176,50 +172,6 @@ Future<bool> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
     process.is_buffer_unreadable = [&] { return bytes->is_revoked(); };
     const Result<size_t> count = co_await WriteFile(process, **file, offset, copy);
     co_return count.ok();
-  });
-}
-
-// The workloads sleep between their calls.
-Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
-  return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
-    co_return ReaderState{.is_runnable = kernel_.page_reader_ids.contains(thread_id) &&
-                                         !kernel_.connection.AwaitsReply(thread_id) &&
-                                         !kernel_.page_waiter_ids.contains(thread_id)};
-  });
-}
-
-// The workloads do not use RWF_APPEND, but /proc shows that only for a visible thread.
-Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
-  return kernel_.RunMountThread([thread_id]() -> Task<AppendFlag> {
-    co_return thread_id != 0 ? AppendFlag::kNone : AppendFlag::kMayAppend;
-  });
-}
-
-// The model has neither io_uring nor O_DIRECT, so each call has chosen its offset.
-Future<bool> SimulatedNodeAccess::HasExplicitOffset(OffsetRequest /*request*/) {
-  return kernel_.RunMountThread([]() -> Task<bool> { co_return true; });
-}
-
-Future<bool> SimulatedNodeAccess::IsInTruncatingOpen(pid_t thread_id) {
-  return kernel_.RunMountThread([this, thread_id]() -> Task<bool> {
-    co_return kernel_.truncating_open_ids.contains(thread_id);
-  });
-}
-
-Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(
-    pid_t thread_id, const std::string& name, const std::set<std::string>& /*kernel_names*/) {
-  return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
-    const auto found = kernel_.created_names.find(thread_id);
-    const bool is_creation = found != kernel_.created_names.end() && found->second == name;
-    co_return is_creation ? LookupPurpose::kCreation : LookupPurpose::kOther;
-  });
-}
-
-// The model repeats each call that checks a directory, so none needs to be told apart.
-Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t thread_id) {
-  return kernel_.RunMountThread([this, thread_id]() -> Task<CallKind> {
-    co_return kernel_.ftruncate_ids.contains(thread_id) ? CallKind::kFtruncate
-                                                        : CallKind::kPathChange;
   });
 }
 

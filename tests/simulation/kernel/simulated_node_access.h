@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/coherence/node_access.h"
+#include "fuse/own_calls/node_access.h"
 #include "simulation/kernel/kernel.h"
 
 namespace hivefs::kernel_model {
@@ -8,10 +8,11 @@ namespace hivefs::kernel_model {
 // Makes the system calls of LinuxNodeAccess through the model, each on a thread of its own.
 class SimulatedNodeAccess final : public NodeAccess {
  public:
+  static constexpr pid_t kFirstThreadId = 20'000'000;
+
   explicit SimulatedNodeAccess(Kernel& kernel) : kernel_(kernel) {}
 
   bool IsOwnThread(pid_t thread_id) const override { return thread_id >= kFirstThreadId; }
-  bool HasExited(pid_t thread_id) const override;
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
   Future<InodeId> GetParent(KernelNodeId directory) override;
@@ -24,17 +25,8 @@ class SimulatedNodeAccess final : public NodeAccess {
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
-  Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
-  Future<bool> HasExplicitOffset(OffsetRequest request) override;
-  Future<bool> IsInTruncatingOpen(pid_t thread_id) override;
-  Future<CallKind> GetCallKind(pid_t thread_id) override;
-  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
-                                         const std::set<std::string>& kernel_names) override;
-  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
 
  private:
-  static constexpr pid_t kFirstThreadId = 20'000'000;
-
   // Returns the result of the coroutine `calls(process)`.
   template <typename Calls>
   auto RunThread(Calls calls);

@@ -12,20 +12,21 @@ struct EvictingNodeAccess final : NodeAccess {
                               bool /*awaits_lock*/) override {
     return MakeReadyFuture(PageState::kNotUpToDate);
   }
+  Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
+
+  Promise<> lock_result;
+};
+
+struct FakeCallerInspector final : CallerInspector {
   Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
     return MakeReadyFuture(std::optional(reader_state));
   }
-  Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
 
   ReaderState reader_state;
-  Promise<> lock_result;
 };
 
 // Sends no request, and accepts each notification.
 struct EvictingDevice : FuseDevice {
-  CallerProbe GetCallerProbe() override {
-    return [](pid_t) { return CallerState{}; };
-  }
   ssize_t ReadMessage(std::span<const iovec> /*segments*/) override { return -1; }
   Future<> WaitUntilReadable() override { return MakeReadyFuture(Unit{}); }
   ssize_t WriteMessage(std::span<const iovec> /*segments*/) override { return 0; }
@@ -33,8 +34,10 @@ struct EvictingDevice : FuseDevice {
     return MakeReadyFuture(0);
   }
   NodeAccess& GetNodeAccess() override { return access; }
+  CallerInspector& GetCallerInspector() override { return inspector; }
 
   EvictingNodeAccess access;
+  FakeCallerInspector inspector;
 };
 
 // Reaches no node, and completes no notification.
@@ -85,7 +88,7 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kOldSize);
 
-    device.access.reader_state.is_runnable = false;
+    device.inspector.reader_state.is_runnable = false;
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
     co_return Status();

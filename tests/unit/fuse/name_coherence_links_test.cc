@@ -16,9 +16,6 @@ struct LinkedNodeAccess final : NodeAccess {
 // Sends no request, and counts the calls of InvalidateAttributes.
 class InvalidationCountingDevice final : public FuseDevice {
  public:
-  CallerProbe GetCallerProbe() override {
-    return [](pid_t) { return CallerState{}; };
-  }
   ssize_t ReadMessage(std::span<const iovec> /*segments*/) override { return -1; }
   Future<> WaitUntilReadable() override { return MakeReadyFuture(Unit{}); }
   ssize_t WriteMessage(std::span<const iovec> /*segments*/) override {

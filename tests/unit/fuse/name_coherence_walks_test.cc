@@ -6,7 +6,7 @@
 namespace hivefs {
 namespace {
 
-struct ReadOnlyCallNodeAccess final : NodeAccess {
+struct ReadOnlyCallInspector final : CallerInspector {
   Future<CallKind> GetCallKind(pid_t /*thread_id*/) override {
     return MakeReadyFuture(CallKind::kOther);
   }
@@ -14,19 +14,16 @@ struct ReadOnlyCallNodeAccess final : NodeAccess {
 
 // Sends no request. No notification completes, as if a thread held the directory's lock.
 struct LockedDirectoryDevice final : FuseDevice {
-  CallerProbe GetCallerProbe() override {
-    return [](pid_t) { return CallerState{}; };
-  }
   ssize_t ReadMessage(std::span<const iovec> /*segments*/) override { return -1; }
   Future<> WaitUntilReadable() override { return MakeReadyFuture(Unit{}); }
   ssize_t WriteMessage(std::span<const iovec> /*segments*/) override { return 0; }
   Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
     return notification_results.emplace_back().GetFuture();
   }
-  NodeAccess& GetNodeAccess() override { return access; }
+  CallerInspector& GetCallerInspector() override { return inspector; }
 
   std::vector<Promise<int>> notification_results;
-  ReadOnlyCallNodeAccess access;
+  ReadOnlyCallInspector inspector;
 };
 
 class NameCoherenceWalksTest : public OpenFileFixture<SimulationTest> {

@@ -8,7 +8,7 @@ namespace {
 constexpr FileHandleId kHandle{1};
 constexpr pid_t kThreadId = 7;
 
-struct FakeNodeAccess : NodeAccess {
+struct FakeCallerInspector : CallerInspector {
   Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
     return MakeReadyFuture(state);
   }
@@ -33,8 +33,8 @@ class PaddedPageReadersTest : public SimulationTest {
   }
 
   KernelFileInode node_{KernelNodeId{2}, InodeId{2}, KernelFile(KernelFile::Summary{100})};
-  FakeNodeAccess access_;
-  PaddedPageReaders readers_{access_};
+  FakeCallerInspector inspector_;
+  PaddedPageReaders readers_{inspector_};
   TaskScope tasks_;
 };
 
@@ -43,7 +43,7 @@ TEST_F(PaddedPageReadersTest, WaitsUntilADescheduledReaderLeavesItsCall) {
   DropPageAndStartWait();
   readers_.RecordEviction(node_.id);  // Of a later page.
   EXPECT_TRUE(IsWaitingAfter(60s));
-  access_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.is_runnable = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
@@ -76,11 +76,11 @@ TEST_F(PaddedPageReadersTest, WaitsUntilTheCallerOfAReadRequestHasUnlockedItsPag
 }
 
 TEST_F(PaddedPageReadersTest, WaitsForAReaderThatAwaitedAPageAtTheLastDrop) {
-  access_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.is_runnable = false};
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
-  access_.state = ReaderState();
+  inspector_.state = ReaderState();
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(1s));
 }
@@ -98,7 +98,7 @@ TEST_F(PaddedPageReadersTest, DoesNotWaitForAComputingThread) {
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(20ms));
-  access_.state = ReaderState{.cpu_time = 20ms};
+  inspector_.state = ReaderState{.cpu_time = 20ms};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
@@ -107,7 +107,7 @@ TEST_F(PaddedPageReadersTest, LaterRepliesDoNotExtendTheWait) {
   DropPageAndStartWait();
   for (Duration cpu_time = 0ms; cpu_time <= 30ms; cpu_time += 5ms) {
     readers_.AddPageReader(node_, kHandle, kThreadId);
-    access_.state = ReaderState{.cpu_time = cpu_time};
+    inspector_.state = ReaderState{.cpu_time = cpu_time};
     simulator_.RunFor(20ms);
   }
   EXPECT_FALSE(IsWaitingAfter(20ms));
@@ -119,16 +119,16 @@ TEST_F(PaddedPageReadersTest, DropAfterALaterReplyExtendsTheWait) {
   EXPECT_TRUE(IsWaitingAfter(20ms));
   readers_.AddPageReader(node_, kHandle, kThreadId);
   readers_.RecordForcedDrop(node_.id);
-  access_.state = ReaderState{.cpu_time = 20ms};
+  inspector_.state = ReaderState{.cpu_time = 20ms};
   EXPECT_TRUE(IsWaitingAfter(1s));
 }
 
 TEST_F(PaddedPageReadersTest, FailedProbesDoNotEndTheWait) {
   readers_.Add(node_, kHandle, kThreadId);
-  access_.state.reset();
+  inspector_.state.reset();
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(60s));
-  access_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.is_runnable = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 

@@ -1,13 +1,11 @@
-#include "fuse/coherence/linux_node_access.h"
+#include "fuse/own_calls/linux_node_access.h"
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -17,9 +15,7 @@
 #include <cstring>
 
 #include "fuse/caller/caller_hints.h"
-#include "fuse/caller/caller_mounts.h"
-#include "fuse/caller/caller_state.h"
-#include "fuse/coherence/page_probe.h"
+#include "fuse/own_calls/page_probe.h"
 
 namespace hivefs {
 namespace {
@@ -91,34 +87,8 @@ FileDescriptor OpenBelow(const FileDescriptor& root, const std::string& path) {
 void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
-  constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO.
-  const FileDescriptor pid_namespace(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
-  is_in_initial_pid_namespace_ = ReadStatus(pid_namespace).stx_ino == kInitialPidNamespaceInode;
   device_number_ = ReadDeviceNumber(FileDescriptor(open(mount_point_.c_str(), O_PATH | O_CLOEXEC)));
-  threads_.Attach(descriptor);
   readahead_threads_.Attach(descriptor);
-}
-
-void LinuxNodeAccess::Detach() {
-  threads_.Stop();
-  readahead_threads_.Stop();
-}
-
-bool LinuxNodeAccess::HasExited(pid_t thread_id) const {
-  return kill(thread_id, 0) != 0 && errno == ESRCH;
-}
-
-// A pidfd is readable once all threads of its process have exited. Unlike /proc, it cannot block.
-bool LinuxNodeAccess::HasProcessExited(pid_t process_id) const {
-  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
-  pollfd state{.fd = process.get(), .events = POLLIN};
-  return poll(&state, 1, 0) > 0 || HasExited(process_id);
-}
-
-// Unlike a read of that file, its lookup waits for no lock of the thread.
-bool LinuxNodeAccess::IsVisible(pid_t thread_id) const {
-  const std::string path = fmt::format("/proc/{0}/task/{0}/schedstat", thread_id);
-  return thread_id != 0 && faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0;
 }
 
 // A detached mount also reaches a directory that a submount covers.
@@ -130,9 +100,8 @@ FileDescriptor LinuxNodeAccess::OpenPath(const std::string& path) const {
   return OpenBelow(MountConnection(descriptor_), path);
 }
 
-// Needs CAP_DAC_READ_SEARCH. The handle is that of the kernel's fuse_encode_fh, with generation 0.
+// The handle is that of the kernel's fuse_encode_fh, with generation 0.
 FileDescriptor LinuxNodeAccess::OpenByHandle(KernelNodeId node) const {
-  if (!node) return {};
   constexpr int kHandleType = 0x81;
   const std::array<uint32_t, 3> words{static_cast<uint32_t>(node.value >> 32),
                                       static_cast<uint32_t>(node.value), 0};
@@ -149,8 +118,7 @@ FileDescriptor LinuxNodeAccess::OpenByHandle(KernelNodeId node) const {
 
 Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    FileDescriptor file = OpenByHandle(path.node);
-    if (!file.IsOpen()) file = OpenPath(path.text);
+    const FileDescriptor file = path.node ? OpenByHandle(path.node) : OpenPath(path.text);
     if (ReadStatus(file, AT_STATX_FORCE_SYNC).stx_ino == 0) {
       ReadStatus(OpenPath(""), AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
       return PathTarget{};
@@ -162,14 +130,10 @@ Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const NodePath& path
 
 Future<> LinuxNodeAccess::LockPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    FileDescriptor directory = OpenByHandle(path.node);
-    const char* name = ".";
-    if (!directory.IsOpen()) {
-      const size_t name_offset = path.text.rfind('/') + 1;
-      directory = OpenPath(path.text.substr(0, name_offset));
-      if (!path.text.empty()) name = &path.text[name_offset];
-    }
-    RemoveXattr(kProbeXattrName, directory.get(), name);
+    const size_t name_offset = path.text.rfind('/') + 1;
+    const FileDescriptor directory =
+        path.node ? OpenByHandle(path.node) : OpenPath(path.text.substr(0, name_offset));
+    RemoveXattr(kProbeXattrName, directory.get(), path.node ? "." : &path.text[name_offset]);
     ReadStatus(directory, AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
     return Unit{};
   });
@@ -276,72 +240,6 @@ Future<bool> LinuxNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
     return pwrite(file.get(), bytes->data(), bytes->size(), static_cast<off_t>(offset)) ==
            static_cast<ssize_t>(bytes->size());
   });
-}
-
-Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
-}
-
-Future<bool> LinuxNodeAccess::HasExplicitOffset(OffsetRequest request) {
-  return threads_.Submit([request] { return IsInCallWithOffset(request); });
-}
-
-Future<bool> LinuxNodeAccess::IsInTruncatingOpen(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return (ReadOpenFlags(thread_id) & O_TRUNC) != 0; });
-}
-
-Future<std::optional<AppendCall>> LinuxNodeAccess::FindAppendCall(pid_t thread_id,
-                                                                  bool has_append_mode) {
-  const std::weak_ptr<Unit> lifetime = lifetime_;
-  return threads_.Submit([=, this]() -> std::optional<AppendCall> {
-    if (!IsInSynchronousAppend(thread_id, has_append_mode)) return std::nullopt;
-    const std::optional<uint64_t> count = ReadWriteCallCount(thread_id);
-    if (!count) return std::nullopt;
-    const auto is_running = [=, this] {
-      if (lifetime.expired()) return MakeReadyFuture(false);
-      return threads_.Submit([=] { return ReadWriteCallCount(thread_id) == count; });
-    };
-    return AppendCall{thread_id, *count, is_running};
-  });
-}
-
-Future<InodeLockUse> LinuxNodeAccess::GetInodeLockUse(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadInodeLockUse(thread_id); });
-}
-
-Future<bool> LinuxNodeAccess::MayBeRenaming(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return MayBeInRename(thread_id); });
-}
-
-Future<pid_t> LinuxNodeAccess::GetProcessId(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadProcessId(thread_id).value_or(thread_id); });
-}
-
-Future<std::optional<std::set<uint32_t>>> LinuxNodeAccess::GetGroups(pid_t thread_id,
-                                                                     uint32_t uid) {
-  return threads_.Submit([thread_id, uid] { return ReadGroups(thread_id, uid); });
-}
-
-Future<PositionHint> LinuxNodeAccess::GetPositionUse(DirectCall call) {
-  return threads_.Submit([call] { return ReadPositionUse(call); });
-}
-
-Future<LookupPurpose> LinuxNodeAccess::GetLookupPurpose(pid_t thread_id, const std::string& name,
-                                                        const std::set<std::string>& kernel_names) {
-  return threads_.Submit([=, this] {
-    const LookupPurpose purpose = ReadLookupPurpose(thread_id, name);
-    if (purpose != LookupPurpose::kCreation) return purpose;
-    return MayHaveMountBelow(thread_id, device_number_, kernel_names) ? LookupPurpose::kOther
-                                                                      : purpose;
-  });
-}
-
-Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
-}
-
-Future<std::optional<ReaderState>> LinuxNodeAccess::GetReaderState(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadReaderState(thread_id); });
 }
 
 bool LinuxNodeAccess::StartFileJob(KernelNodeId node, pid_t reader,

@@ -2,7 +2,7 @@
 
 // Finds whether the kernel has an up-to-date page of one of the mount's own files.
 
-#include "fuse/coherence/node_access.h"
+#include "fuse/own_calls/node_access.h"
 
 namespace hivefs {
 

@@ -1,13 +1,9 @@
-#include "fuse/coherence/position_guard.h"
+#include "fuse/files/position_guard.h"
+
+#include "client/kernel/kernel_pages.h"
 
 namespace hivefs {
 namespace {
-
-constexpr size_t kMaxOutdatedPositionCount = 65536;
-
-Status MakePositionError() {
-  return Status::FromErrno(ESPIPE, "io_uring may not have advanced the file position");
-}
 
 bool IsRingUse(PositionUse use) {
   return use == PositionUse::kNotAdvanced || use == PositionUse::kUnknown;
@@ -30,35 +26,11 @@ void RemoveFormerPositions(std::set<uint64_t>& positions, const PositionHint& hi
 
 }  // namespace
 
-std::shared_ptr<PositionGuard::HandleState> PositionGuard::FindOrAddState(FileHandleId handle) {
-  std::shared_ptr<HandleState>& state = handles_[handle];
-  if (!state) state = std::make_shared<HandleState>();
-  return state;
-}
-
-// The inode lock keeps the requests of one write call consecutive.
-Result<bool> PositionGuard::AdmitHiddenRequest(HandleState& state, const DirectCall& call) {
-  bool is_refused =
-      call.offset < state.min_valid_offset || state.outdated_positions.contains(call.offset);
-  if (call.is_write) {
-    const auto refused = state.refused_ranges.extract(call.thread_id);
-    is_refused |= refused && refused.mapped().end == call.offset;
-    if (is_refused) state.refused_ranges[call.thread_id] = {call.offset, call.offset + call.size};
-  }
-  if (is_refused) return MakePositionError();
-  std::set<uint64_t>& positions = state.outdated_positions;
-  positions.insert(call.offset);
-  if (positions.size() > kMaxOutdatedPositionCount) {
-    state.min_valid_offset = positions.extract(positions.begin()).value() + 1;
-  }
-  return true;
-}
-
 Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall call) {
   if (guards_only_direct_flag_ && !call.has_direct_flag) co_return false;
-  const std::shared_ptr<HandleState> state = FindOrAddState(handle);
-  if (state->has_hidden_ring && !call.has_direct_flag) co_return AdmitHiddenRequest(*state, call);
-  if (call.thread_id == 0) co_return false;
+  if (call.thread_id == 0) co_return false;  // HandleWrite refuses it.
+  if (!handles_.contains(handle)) handles_[handle] = std::make_shared<HandleState>();
+  const std::shared_ptr<HandleState> state = handles_[handle];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
   if (state->outdated_positions.empty() && LosesPositionOnLocalFilesystems(call)) co_return false;
   const uint64_t end = call.offset + call.size;
@@ -68,15 +40,15 @@ Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall c
     DirectCall refused_call = call;
     refused_call.offset = refused.mapped().begin;
     refused_call.size = end - refused_call.offset;
-    hint = co_await access_.GetPositionUse(refused_call);
+    hint = co_await inspector_.GetPositionUse(refused_call);
     if (refused_call.size > hint.max_call_size) hint = {};  // The request starts another call.
     if (IsRingUse(hint.use)) call = refused_call;
   }
-  if (!IsRingUse(hint.use)) hint = co_await access_.GetPositionUse(call);
+  if (!IsRingUse(hint.use)) hint = co_await inspector_.GetPositionUse(call);
   if (hint.use == PositionUse::kNone) co_return false;
   if (state->outdated_positions.contains(call.offset)) {
     state->refused_ranges[call.thread_id] = {call.offset, end};
-    co_return MakePositionError();
+    co_return Status::FromErrno(ESPIPE, "io_uring may not have advanced the file position");
   }
   if (hint.use == PositionUse::kAdvanced) {
     RemoveFormerPositions(state->outdated_positions, hint);

@@ -1,4 +1,4 @@
-#include "fuse/coherence/page_probe.h"
+#include "fuse/own_calls/page_probe.h"
 
 #include <spawn.h>
 #include <sys/mman.h>

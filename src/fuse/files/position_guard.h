@@ -7,7 +7,7 @@
 
 #include "async/semaphore.h"
 #include "client/inodes/filesystem_types.h"
-#include "fuse/coherence/node_access.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace hivefs {
 
@@ -22,7 +22,7 @@ enum class PositionAdvance : uint8_t {
 // refuses each later call that takes its offset from such a position.
 class PositionGuard {
  public:
-  explicit PositionGuard(NodeAccess& access) : access_(access) {}
+  explicit PositionGuard(CallerInspector& inspector) : inspector_(inspector) {}
 
   // Applies if a probe has shown that the kernel loses only the positions of calls with O_DIRECT.
   void ExemptCallsWithoutDirectFlag() { guards_only_direct_flag_ = true; }
@@ -30,9 +30,6 @@ class PositionGuard {
   // leaves the position outdated, in which case RevertRequest follows its failure.
   Task<Result<bool>> AdmitRequest(FileHandleId handle, DirectCall call);
   void RevertRequest(FileHandleId handle, uint64_t offset);
-  // A caller that /proc does not show uses io_uring on `handle`. From then on, any request without
-  // O_DIRECT may be at the position. With that flag, ext4 leaves positions outdated too.
-  void RecordHiddenRing(FileHandleId handle) { FindOrAddState(handle)->has_hidden_ring = true; }
   void RemoveHandle(FileHandleId handle) { handles_.erase(handle); }
 
  private:
@@ -43,14 +40,9 @@ class PositionGuard {
     std::optional<uint64_t> next_offset;  // Of a further request of the last call at one of them.
     // The kernel sends the further requests of a refused call too. By the calling thread.
     std::map<pid_t, FileRange> refused_ranges;
-    bool has_hidden_ring = false;
-    uint64_t min_valid_offset = 0;  // Bounds `outdated_positions` if `has_hidden_ring` is set.
   };
 
-  std::shared_ptr<HandleState> FindOrAddState(FileHandleId handle);
-  static Result<bool> AdmitHiddenRequest(HandleState& state, const DirectCall& call);
-
-  NodeAccess& access_;
+  CallerInspector& inspector_;
   bool guards_only_direct_flag_ = false;
   std::map<FileHandleId, std::shared_ptr<HandleState>> handles_;
 };

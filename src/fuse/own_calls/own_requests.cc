@@ -1,4 +1,4 @@
-#include "fuse/coherence/own_requests.h"
+#include "fuse/own_calls/own_requests.h"
 
 #include <absl/strings/numbers.h>
 

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "fuse/caller/caller_inspector.h"
+#include "fuse/transport/isolated_thread_pool.h"
+
+namespace hivefs {
+
+// Reads /proc on `threads`, because a read there can wait for the caller, and so for the mount.
+class LinuxCallerInspector final : public CallerInspector {
+ public:
+  explicit LinuxCallerInspector(IsolatedThreadPool& threads) : threads_(threads) {}
+
+  // `device_number` is that of the mounted filesystem. This precedes all queries.
+  void SetDeviceNumber(dev_t device_number) { device_number_ = device_number; }
+
+  CallerProbe GetCallerProbe() override { return ReadCallerState; }
+  bool HasExited(pid_t thread_id) const override;
+  bool HasProcessExited(pid_t process_id) const override;
+  Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+  Future<bool> HasExplicitOffset(OffsetRequest request) override;
+  Future<bool> IsInTruncatingOpen(pid_t thread_id) override;
+  Future<std::optional<AppendCall>> FindAppendCall(pid_t thread_id, bool has_append_mode) override;
+  Future<pid_t> GetProcessId(pid_t thread_id) override;
+  Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t thread_id, uint32_t uid) override;
+  Future<PositionHint> GetPositionUse(DirectCall call) override;
+  Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
+                                         const std::set<std::string>& kernel_names) override;
+  Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
+  Future<bool> MayBeRenaming(pid_t thread_id) override;
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
+
+ private:
+  IsolatedThreadPool& threads_;
+  dev_t device_number_ = 0;
+  // An AppendCall can outlast the mount.
+  const std::shared_ptr<Unit> lifetime_ = std::make_shared<Unit>();
+};
+
+}  // namespace hivefs

@@ -1,0 +1,63 @@
+#include "simulation/kernel/simulated_caller_inspector.h"
+
+#include "simulation/kernel/simulated_node_access.h"
+
+namespace hivefs::kernel_model {
+
+CallerProbe SimulatedCallerInspector::GetCallerProbe() {
+  return [this](pid_t thread_id) {
+    const auto found = kernel_.threads.find(thread_id);
+    if (found == kernel_.threads.end()) return CallerState::kUnknown;
+    return found->second->is_killed ? CallerState::kDying : CallerState::kAlive;
+  };
+}
+
+bool SimulatedCallerInspector::HasExited(pid_t thread_id) const {
+  return thread_id < SimulatedNodeAccess::kFirstThreadId && !kernel_.threads.contains(thread_id);
+}
+
+// The workloads do not use RWF_APPEND, but /proc shows nothing of thread 0.
+Future<AppendFlag> SimulatedCallerInspector::GetAppendFlag(pid_t thread_id) {
+  return kernel_.RunMountThread([thread_id]() -> Task<AppendFlag> {
+    co_return thread_id != 0 ? AppendFlag::kNone : AppendFlag::kMayAppend;
+  });
+}
+
+// The model has neither io_uring nor O_DIRECT, so each call has chosen its offset.
+Future<bool> SimulatedCallerInspector::HasExplicitOffset(OffsetRequest /*request*/) {
+  return kernel_.RunMountThread([]() -> Task<bool> { co_return true; });
+}
+
+Future<bool> SimulatedCallerInspector::IsInTruncatingOpen(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<bool> {
+    co_return kernel_.truncating_open_ids.contains(thread_id);
+  });
+}
+
+// The model repeats each call that checks a directory, so none needs to be told apart.
+Future<CallKind> SimulatedCallerInspector::GetCallKind(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<CallKind> {
+    co_return kernel_.ftruncate_ids.contains(thread_id) ? CallKind::kFtruncate
+                                                        : CallKind::kPathChange;
+  });
+}
+
+Future<LookupPurpose> SimulatedCallerInspector::GetLookupPurpose(
+    pid_t thread_id, const std::string& name, const std::set<std::string>& /*kernel_names*/) {
+  return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
+    const auto found = kernel_.created_names.find(thread_id);
+    const bool is_creation = found != kernel_.created_names.end() && found->second == name;
+    co_return is_creation ? LookupPurpose::kCreation : LookupPurpose::kOther;
+  });
+}
+
+// The workloads sleep between their calls.
+Future<std::optional<ReaderState>> SimulatedCallerInspector::GetReaderState(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
+    co_return ReaderState{.is_runnable = kernel_.page_reader_ids.contains(thread_id) &&
+                                         !kernel_.connection.AwaitsReply(thread_id) &&
+                                         !kernel_.page_waiter_ids.contains(thread_id)};
+  });
+}
+
+}  // namespace hivefs::kernel_model
