@@ -1,7 +1,5 @@
 #include "fuse/files/position_guard.h"
 
-#include "client/kernel/kernel_pages.h"
-
 namespace hivefs {
 namespace {
 

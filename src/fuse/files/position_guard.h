@@ -7,6 +7,7 @@
 
 #include "async/semaphore.h"
 #include "client/inodes/filesystem_types.h"
+#include "client/kernel/kernel_pages.h"
 #include "fuse/caller/caller_inspector.h"
 
 namespace hivefs {
