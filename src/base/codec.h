@@ -18,6 +18,7 @@
 // docs/formats/evolution.md for the changes that are allowed.
 
 #include <algorithm>
+#include <concepts>
 #include <cstring>
 #include <limits>
 #include <map>
@@ -39,6 +40,12 @@ namespace hivefs {
 template <typename T>
 struct Extension : std::optional<T> {
   using std::optional<T>::optional;
+
+  // The operators of std::optional are ambiguous for two objects of a derived type.
+  template <std::same_as<Extension> Other>
+  bool operator==(const Other& other) const {
+    return this->has_value() == other.has_value() && (!other.has_value() || **this == *other);
+  }
 };
 
 // What a Decoder does with an Extension that it does not know and that has a value. Replicas would
@@ -148,6 +155,10 @@ class Decoder {
       RecordSchema<T>();
       std::underlying_type_t<T> integer{};
       Read(integer);
+      const auto index = static_cast<uint64_t>(integer);
+      if (index >= schema::kMaxEnumeratorCount || (schema::kEnumeratorMask<T> >> index & 1) == 0) {
+        SetError("unknown enumerator");
+      }
       value = static_cast<T>(integer);
     } else if constexpr (std::is_same_v<T, double>) {
       ReadBytes(sizeof(value)).copy(reinterpret_cast<char*>(&value), sizeof(value));
@@ -278,7 +289,7 @@ Result<T> Decode(const Buffer& input) {
   return Decode<T>(input.view(), &input);
 }
 
-// The same for a request or a reply, whose sender may be a later version.
+// Decodes a request or a reply, whose sender may be a later version with further extensions.
 template <typename T>
 Result<T> DecodeMessage(const Buffer& input) {
   return Decode<T>(input.view(), &input, UnknownFields::kSkip);

@@ -4,6 +4,7 @@
 // the signature of a function that is never called. tests/system/test_format_schemas.py compares
 // these with the released ones, so a change of an encoding cannot go unnoticed.
 
+#include <string_view>
 #include <tuple>
 #include <utility>
 
@@ -33,6 +34,19 @@ template <typename T, typename FieldTypes, auto... kMembers>
 template <typename T>
 inline constexpr auto kFieldPointers =
     VisitFields(kStorage<T>.value, [](const auto&... fields) { return std::tuple(&fields...); });
+
+// The compiler prints a value that has no enumerator as a cast, such as "(LockType)5".
+template <auto kValue>
+consteval bool IsEnumerator() {
+  const std::string_view signature = __PRETTY_FUNCTION__;
+  return signature[signature.find_last_not_of("0123456789]")] != ')';
+}
+
+// Bit N is set if T has an enumerator with the value N.
+template <typename T>
+inline constexpr uint64_t kEnumeratorMask = []<size_t... kValues>(std::index_sequence<kValues...>) {
+  return ((uint64_t{IsEnumerator<static_cast<T>(kValues)>()} << kValues) | ...);
+}(std::make_index_sequence<kMaxEnumeratorCount>());
 
 }  // namespace schema
 

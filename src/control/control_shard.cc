@@ -1,7 +1,9 @@
 #include "control/control_shard.h"
 
 #include "control/gc_driver.h"
+#include "control/level_change.h"
 #include "control/placement_driver.h"
+#include "protocol/upgrade.h"
 
 namespace hivefs {
 namespace {
@@ -62,6 +64,8 @@ class ControlShard final : public StateMachine {
         [this](auto request) { return gc_driver_->HandleRequest(request); });
     ServeOnLeader<RecordLossRequest>(
         [this](auto request) { return loss_driver_->HandleRequest(request); });
+    ServeOnLeader<RaiseLevelsRequest>(
+        [this](auto request) { return RaiseMapLevels(router_, state_, request.levels); });
     ServeOnLeader<GetControlStatusRequest>([this](auto) { return GetControlStatus(); });
   }
 

@@ -469,6 +469,7 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
                .metadata_shards = SplitRange(first_id, metadata_count, kInodeSlotCount),
                .chunk_shards = SplitRange(first_id + metadata_count, chunk_count, kHashPrefixCount),
                .last_node_id = *node_ids.rbegin()};
+  if (layout.levels.node > kLevel0) map.levels = layout.levels;
   map.chunking.mean_size = chunk_size;
   map.chunking.min_size = chunk_size / 2;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {

@@ -22,6 +22,7 @@ struct PoolLayout {
   uint32_t metadata_shard_count = 0;
   uint32_t chunk_shard_count = 0;
   std::optional<uint64_t> mean_chunk_size;
+  FeatureLevels levels = kNewestLevels;
 };
 
 // Returns version 1 of a pool's map. The replicas of a shard are in distinct racks where possible,

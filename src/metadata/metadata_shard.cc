@@ -61,7 +61,7 @@ class MetadataShard final : public StateMachine {
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
           ForgetJournalRequest, DropRetainedFilesRequest, InspectInodesRequest,
-          InspectEntriesRequest, FindNamesRequest>();
+          InspectEntriesRequest, FindNamesRequest, GetLoggedLevelsRequest>();
   }
 
   template <typename... Requests>

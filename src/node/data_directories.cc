@@ -77,8 +77,9 @@ Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOption
   }
   if (has_lost_first_disk) HIVEFS_CO_TRY(co_await directories.SaveDiskRecord());
   for (const uint32_t index : unstamped_indexes) {
-    const Status status = co_await ReplaceWholeFile(disk, directories.GetPath(index), kStampName,
-                                                    EncodeStampFile(directories.GetStamp(index)));
+    const Status status =
+        co_await ReplaceWholeFile(disk, directories.GetPath(index), kStampName,
+                                  EncodeStampFile(directories.GetStamp(index), kLevel0));
     HIVEFS_CO_TRY(directories.TolerateDiskFailure(index, status));
   }
   co_return directories;
@@ -102,8 +103,9 @@ Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
   content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
   if (!content) co_return false;
   HIVEFS_CO_TRY(CheckStamp(content->view(), GetStamp(index)).WithContext(path + kStampName));
-  // An earlier release must not open what this one writes, and cannot start without this disk.
-  if (std::string stamp = EncodeStampFile(GetStamp(index));
+  if (index == 0) stamped_level_ = GetStampedLevel(content->view());
+  // A release before 0.3.0 must not open what this one writes, and cannot start without this disk.
+  if (std::string stamp = EncodeStampFile(GetStamp(index), stamped_level_);
       index == 0 && stamp != content->view()) {
     HIVEFS_CO_TRY(co_await ReplaceWholeFile(*disk_, path, kStampName, std::move(stamp)));
   }
@@ -195,6 +197,19 @@ Task<Status> DataDirectories::SaveDiskRecord() {
   co_return Status();
 }
 
+Task<Status> DataDirectories::StampLevel(FeatureLevel level) {
+  if (level > kNewestLevel) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion,
+                        "level {} needs a later release than hivefs {}", level, HIVEFS_VERSION);
+  }
+  const Semaphore::Permit permit = co_await stamp_mutex_->Acquire();
+  if (level <= stamped_level_) co_return Status();
+  HIVEFS_CO_TRY(co_await ReplaceFileOnFirstDisk(*disk_, options_, kStampName,
+                                                EncodeStampFile(GetStamp(0), level)));
+  stamped_level_ = level;
+  co_return Status();
+}
+
 Task<Result<std::optional<ShardMap>>> DataDirectories::LoadShardMap() const {
   const std::string path = GetPath(0) + kShardMapName;
   const std::optional<Buffer> content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path));
@@ -206,7 +221,8 @@ Task<Result<std::optional<ShardMap>>> DataDirectories::LoadShardMap() const {
   co_return std::nullopt;
 }
 
-Task<Status> DataDirectories::SaveShardMap(ShardMap map) const {
+Task<Status> DataDirectories::SaveShardMap(ShardMap map) {
+  HIVEFS_CO_TRY(co_await StampLevel(map.GetLevels().node));
   co_return co_await ReplaceFileOnFirstDisk(*disk_, options_, kShardMapName,
                                             EncodeShardMapFile(map));
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "async/semaphore.h"
 #include "node/node.h"
 #include "node/node_files.h"
 
@@ -37,10 +38,14 @@ class DataDirectories {
   // Makes has_held_replicas true, also for later starts with any one of the directories.
   Task<Status> SaveDiskRecord();
 
+  FeatureLevel stamped_level() const { return stamped_level_; }
+  // Durably keeps programs below `level` from starting on the first directory. Lowers no level.
+  Task<Status> StampLevel(FeatureLevel level);
+
   // Returns nullopt if no intact map is stored.
   Task<Result<std::optional<ShardMap>>> LoadShardMap() const;
-  // Atomic and durable. Calls must not overlap.
-  Task<Status> SaveShardMap(ShardMap map) const;
+  // Atomic and durable. It first stamps the map's node level. Calls must not overlap.
+  Task<Status> SaveShardMap(ShardMap map);
 
  private:
   DataDirectories(Disk& disk, NodeOptions options) : disk_(&disk), options_(std::move(options)) {}
@@ -61,7 +66,9 @@ class DataDirectories {
   NodeOptions options_;
   DiskRecord record_;
   bool has_held_replicas_ = false;
-  bool has_first_stamp_ = false;  // An earlier process has stamped the first directory.
+  bool has_first_stamp_ = false;          // An earlier process has stamped the first directory.
+  FeatureLevel stamped_level_ = kLevel0;  // Of the first directory.
+  std::unique_ptr<Semaphore> stamp_mutex_ = std::make_unique<Semaphore>(1);
   std::map<size_t, Status> errors_;
   std::vector<std::shared_ptr<File>> lock_files_;
 };

@@ -15,14 +15,15 @@ constexpr std::string_view kRevocationMagic = "HIVEREVO";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kLevel0FormatVersion = 3;  // Each level adds 1.
+constexpr uint32_t kFormatVersion = kLevel0FormatVersion + kNewestLevel;
 constexpr uint32_t kOldestFormatVersion = 2;
 constexpr size_t kVersionOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kHeaderSize = 16;
 
-std::string AddHeader(std::string_view magic, std::string_view body) {
-  return MakeKey(magic, kFormatVersion, ComputeCrc32c(body), body);
+std::string AddHeader(std::string_view magic, std::string_view body, FeatureLevel level = kLevel0) {
+  return MakeKey(magic, kLevel0FormatVersion + level, ComputeCrc32c(body), body);
 }
 
 Result<std::string_view> RemoveHeader(std::string_view magic, std::string_view content) {
@@ -45,8 +46,13 @@ Result<std::string_view> RemoveHeader(std::string_view magic, std::string_view c
 
 }  // namespace
 
-std::string EncodeStampFile(const DirectoryStamp& stamp) {
-  return AddHeader(kStampMagic, EncodeToString(stamp));
+std::string EncodeStampFile(const DirectoryStamp& stamp, FeatureLevel level) {
+  return AddHeader(kStampMagic, EncodeToString(stamp), level);
+}
+
+FeatureLevel GetStampedLevel(std::string_view content) {
+  const auto version = ParseKeyPart<uint32_t>(content, kVersionOffset);
+  return std::max(version, kLevel0FormatVersion) - kLevel0FormatVersion;
 }
 
 Result<DirectoryStamp> DecodeStampFile(std::string_view content) {
@@ -87,7 +93,7 @@ Result<std::map<std::string, Timestamp>> DecodeRevocationFile(std::string_view c
 }
 
 std::string EncodeShardMapFile(const ShardMap& map) {
-  return AddHeader(kShardMapMagic, EncodeToString(map));
+  return AddHeader(kShardMapMagic, EncodeToString(map), map.GetLevels().node);
 }
 
 Result<ShardMap> DecodeShardMapFile(std::string_view content) {

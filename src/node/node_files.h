@@ -29,7 +29,10 @@ struct DiskGeneration {
 };
 
 // The decoders fail with kUnsupportedVersion for another format, and otherwise with kCorruption.
-std::string EncodeStampFile(const DirectoryStamp& stamp);
+// A program below `level` refuses the file.
+std::string EncodeStampFile(const DirectoryStamp& stamp, FeatureLevel level);
+// `content` must have passed DecodeStampFile.
+FeatureLevel GetStampedLevel(std::string_view content);
 Result<DirectoryStamp> DecodeStampFile(std::string_view content);
 std::string EncodeDiskRecordFile(const DiskRecord& record);
 Result<DiskRecord> DecodeDiskRecordFile(std::string_view content);

@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "audit/audit_service.h"
+#include "node/level_service.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -32,7 +33,9 @@ void NodeService::ServeRequests() {
 }
 
 NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
-    : components_(components), reconciler_(reconciler) {
+    : components_(components),
+      reconciler_(reconciler),
+      registrations_(ServeLevelRequests(components)) {
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
                 ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
   registrations_.push_back(ServeAuditRequests(*components.router));

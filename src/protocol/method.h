@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "io/network.h"
+#include "protocol/feature_level.h"
 
 namespace hivefs {
 
@@ -31,6 +32,8 @@ struct Method {
   size_t min_bulk_bytes = 0;
   // ShardRouter repeats a call that waits on a slow node, which has probably stopped leading.
   bool retries_on_slow_node = false;
+  // A call to a program of a lower level fails with kUnsupportedVersion.
+  FeatureLevel min_level = kLevel0;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

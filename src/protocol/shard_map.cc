@@ -75,4 +75,12 @@ const NodeInfo* ShardMap::FindNode(NodeId id) const {
   return node != nodes.end() ? &*node : nullptr;
 }
 
+Status CheckNodeLevel(const ShardMap& map, FeatureLevel level, std::string_view feature) {
+  if (map.GetLevels().node >= level) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "{} needs node level {}, and the pool has level {}: run hivefs {} on all nodes, "
+                   "and then `hivefs upgrade finish`",
+                   feature, level, map.GetLevels().node, GetReleaseName(level));
+}
+
 }  // namespace hivefs

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "chunking/parameters.h"
@@ -77,7 +78,11 @@ struct ShardMap {
   NodeId last_node_id;                     // Ids are never reused.
   // By Identity::GetRevocationKey: credentials are invalid if issued before this time.
   std::map<std::string, Timestamp> revocation_times;
+  // A level 0 node or administrator would drop an extension and keep the map's version. So this
+  // extension and all others, also those of the nested types, are absent below node level 1.
+  Extension<FeatureLevels> levels;
 
+  FeatureLevels GetLevels() const { return levels.value_or(FeatureLevels{}); }
   const ShardInfo& GetMetadataShard(InodeId inode) const;
   const ShardInfo& GetChunkShard(const ChunkHash& hash) const;
   bool IsChunkShard(ShardId id) const;
@@ -94,6 +99,9 @@ struct ShardMap {
 
   bool operator==(const ShardMap&) const = default;
 };
+
+// Fails with kFailedPrecondition, naming `feature` and the required release, below that node level.
+Status CheckNodeLevel(const ShardMap& map, FeatureLevel level, std::string_view feature);
 
 // Any node answers from its cache (ShardId 0), also while the control group has no leader.
 struct GetShardMapRequest {

@@ -50,12 +50,13 @@ Task<Status> WriteRelayedPeer(Stream& stream, const Identity& peer) {
   return stream.Write(SerializeRpcFrames({&frame, 1}));
 }
 
-Status ValidateHello(const IncomingRpcFrame& frame) {
+Result<Hello> DecodeHello(const IncomingRpcFrame& frame) {
   if (frame.header.type == RpcFrameType::kRefusal) return DecodeError(frame.payload);
   if (frame.header.type != RpcFrameType::kHello) {
-    return {ErrorCode::kCorruption, "malformed message: the first frame is not a hello"};
+    return Status(ErrorCode::kCorruption, "malformed message: the first frame is not a hello");
   }
-  if (frame.header.method_id == kWireVersion) return {};
+  if (frame.header.method_id == kWireVersion)
+    return frame.payload.empty() ? Hello{} : DecodeMessage<Hello>(frame.payload);
   return MakeError(ErrorCode::kUnsupportedVersion,
                    "wire versions {} and {} are incompatible: upgrade the older hivefs",
                    frame.header.method_id, kWireVersion);
@@ -208,7 +209,8 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
 }
 
 Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
-  const OutgoingRpcFrame hello{{.type = RpcFrameType::kHello, .method_id = kWireVersion}};
+  const OutgoingRpcFrame hello{{.type = RpcFrameType::kHello, .method_id = kWireVersion},
+                               EncodeToBuffers(observer_->CreateHello())};
   if (is_outgoing_) {
     if (requests_relay_) {
       HIVEFS_CO_TRY(co_await WriteFrame(
@@ -231,8 +233,9 @@ Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
     std::string target_address = HIVEFS_CO_TRY(Decode<std::string>(frame.payload));
     co_return co_await ForwardConnection(std::move(target_address));
   }
-  Status admission = ValidateHello(frame);
-  if (admission.ok()) admission = observer_->AdmitPeer(*this);
+  const Result<Hello> peer_hello = DecodeHello(frame);
+  if (peer_hello.ok()) peer_hello_ = *peer_hello;
+  const Status admission = peer_hello.ok() ? observer_->AdmitPeer(*this) : peer_hello.status();
   if (is_outgoing_) co_return admission;
   if (admission.ok()) co_return co_await WriteFrame(hello);
   const OutgoingRpcFrame refusal{{.type = RpcFrameType::kRefusal}, EncodeToBuffers(admission)};

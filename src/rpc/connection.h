@@ -8,6 +8,7 @@
 #include "async/task_scope.h"
 #include "base/mutex.h"
 #include "rpc/failure_detector.h"
+#include "rpc/hello.h"
 #include "rpc/send_queue.h"
 
 namespace hivefs {
@@ -19,6 +20,7 @@ class RpcConnectionObserver {
  public:
   virtual ~RpcConnectionObserver() = default;
 
+  virtual Hello CreateHello() = 0;
   // An error from these three closes the connection.
   virtual Status AdmitPeer(RpcConnection& connection) = 0;
   virtual Status AdmitRelay(RpcConnection& connection, const std::string& target_address) = 0;
@@ -72,6 +74,8 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   // Valid from RpcConnectionObserver::AdmitPeer on.
   const Identity& peer() const { return peer_; }
   const std::optional<Identity>& relay() const { return relay_; }
+  // Absent on a connection that this process only forwards.
+  const std::optional<Hello>& peer_hello() const { return peer_hello_; }
   // Valid once the connection dispatches requests.
   const std::shared_ptr<RpcMemoryAccount>& memory_account() const { return memory_account_; }
 
@@ -108,6 +112,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   std::atomic<TimePoint> reply_progress_time_ = TimePoint::min();
   Identity peer_;
   std::optional<Identity> relay_;
+  std::optional<Hello> peer_hello_;
 
   mutable Mutex closure_mutex_;
   std::optional<Closure> closure_ ABSL_GUARDED_BY(closure_mutex_);

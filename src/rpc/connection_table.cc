@@ -88,6 +88,15 @@ void RpcConnectionTable::SetPermanentRevocationTimes(
   permanent_revocation_times_ = std::move(revocation_times);
 }
 
+void RpcConnectionTable::SetRequiredLevels(FeatureLevels levels) {
+  const MutexLock lock(mutex_);
+  if (std::exchange(required_levels_, levels) == levels) return;
+  for (const auto& [id, connection] : admitted_) {
+    const Status status = CheckPeerLevel(*connection);
+    if (!status.ok()) connection->Close(status);
+  }
+}
+
 void RpcConnectionTable::SetNodeAddresses(std::vector<std::string> addresses) {
   const MutexLock lock(mutex_);
   node_addresses_ = std::move(addresses);
@@ -110,6 +119,15 @@ std::set<JournalId> RpcConnectionTable::ListConnectedJournals() {
   std::set<JournalId> journals;
   for (const auto& [id, journal] : announced_journals_) journals.insert(journal);
   return journals;
+}
+
+std::map<JournalId, FeatureLevel> RpcConnectionTable::ListMountLevels() {
+  const MutexLock lock(mutex_);
+  std::map<JournalId, FeatureLevel> levels;
+  // The newest connection of a journal comes last, and belongs to its latest mount.
+  for (const auto& [id, journal] : announced_journals_)
+    levels[journal] = admitted_.at(id)->peer_hello().value_or(Hello{}).level;
+  return levels;
 }
 
 bool RpcConnectionTable::HasJournalClosed(JournalId journal) {
@@ -174,10 +192,13 @@ void RpcConnectionTable::CloseAll() {
   for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
 }
 
+Hello RpcConnectionTable::CreateHello() { return {.level = kNewestLevel}; }
+
 Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
   const MutexLock lock(mutex_);
   if (is_closed_) return MakeShutdownError();
   HIVEFS_TRY(CheckRevocation(connection));
+  HIVEFS_TRY(CheckPeerLevel(connection));
   // Nodes and administrators are exempt, so that hosts cannot lock them out.
   if (connection.peer().IsHost() && admitted_.size() >= kMaxConnectionCount) {
     return MakeError(ErrorCode::kUnavailable, "the node has reached its limit of {} connections",
@@ -284,6 +305,17 @@ Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
   return MakeError(ErrorCode::kPermissionDenied,
                    "the credential of {} {} is revoked: replace it with `hivefs credential renew`",
                    GetRoleName(peer.role), peer.name);
+}
+
+Status RpcConnectionTable::CheckPeerLevel(const RpcConnection& connection) const {
+  const Identity& peer = connection.peer();
+  const FeatureLevel level = peer.IsHost() ? required_levels_.host : required_levels_.node;
+  const std::optional<Hello>& hello = connection.peer_hello();
+  if (!hello || hello->level >= level) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "the pool requires hivefs {} or later, and {} {} runs an earlier release: "
+                   "upgrade it",
+                   GetReleaseName(level), GetRoleName(peer.role), peer.name);
 }
 
 void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {

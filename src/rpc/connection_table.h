@@ -39,10 +39,12 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void PublishToHosts(const OutgoingRpcFrame& request);
   void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
+  void SetRequiredLevels(FeatureLevels levels);
   void SetNodeAddresses(std::vector<std::string> addresses);
   std::vector<std::string> ListNodeAddresses();
   std::vector<std::string> ListRelayedPeers();
   std::set<JournalId> ListConnectedJournals();
+  std::map<JournalId, FeatureLevel> ListMountLevels();
   bool HasJournalClosed(JournalId journal);
   TimePoint GetReplyProgressTime(const std::string& address);
   bool IsNodeAddress(const std::string& address);
@@ -54,6 +56,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // Releases the connections, which own the table.
   void CloseAll();
 
+  Hello CreateHello() override;
   Status AdmitPeer(RpcConnection& connection) override;
   Status AdmitRelay(RpcConnection& connection, const std::string& target_address) override;
   Status RegisterJournal(RpcConnection& connection, JournalId journal) override;
@@ -77,6 +80,8 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   Status CheckRevocation(const RpcConnection& connection) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status CheckRevocation(const Identity& peer) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status CheckPeerLevel(const RpcConnection& connection) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UnregisterJournal(const RpcConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Environment& environment_;
@@ -86,6 +91,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   Mutex mutex_;
   bool is_server_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
+  FeatureLevels required_levels_ ABSL_GUARDED_BY(mutex_);
   JournalId own_journal_ ABSL_GUARDED_BY(mutex_);
   std::optional<OutgoingRpcFrame> published_request_ ABSL_GUARDED_BY(mutex_);
   uint64_t last_connection_id_ ABSL_GUARDED_BY(mutex_) = 0;

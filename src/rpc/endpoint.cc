@@ -14,6 +14,15 @@ constexpr Duration kMinReconnectDelay = 120ms;
 constexpr Duration kRefusedReconnectDelay = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
+// A peer cannot tell an unknown method from one that it does not serve now. It answers both with
+// kNotLeader, which callers retry.
+Status CheckMethodLevel(const RpcConnection& connection, const Method& method) {
+  if (connection.peer_hello().value_or(Hello{}).level >= method.min_level) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "{} needs hivefs {} or later, and {} runs an earlier release", method.name,
+                   GetReleaseName(method.min_level), connection.peer().name);
+}
+
 class StreamRpcEndpoint final : public RpcEndpoint {
  public:
   StreamRpcEndpoint(Environment& environment, size_t host_memory_bytes)
@@ -56,6 +65,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     connections_->SetRevocationTimes(std::move(revocation_times));
   }
 
+  void SetRequiredLevels(FeatureLevels levels) override { connections_->SetRequiredLevels(levels); }
+
   void SetNodeAddresses(std::vector<std::string> addresses) override {
     connections_->SetNodeAddresses(std::move(addresses));
   }
@@ -64,6 +75,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
 
   std::set<JournalId> ListConnectedJournals() override {
     return connections_->ListConnectedJournals();
+  }
+  std::map<JournalId, FeatureLevel> ListMountLevels() override {
+    return connections_->ListMountLevels();
   }
   bool HasJournalClosed(JournalId journal) override {
     return connections_->HasJournalClosed(journal);
@@ -80,8 +94,11 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     if (!connection->IsEstablished() && GetTotalSize(request) < method.control_fallback_bytes) {
       connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
     }
-    co_return co_await connection->send_queue().Call(
-        MakeRequestFrame(shard, method, std::move(request)));
+    Result<Buffer> reply =
+        co_await connection->send_queue().Call(MakeRequestFrame(shard, method, std::move(request)));
+    if (reply.status().code() == ErrorCode::kNotLeader)
+      HIVEFS_CO_TRY(CheckMethodLevel(*connection, method));
+    co_return reply;
   }
 
   void SendRaw(Destination destination, ShardId shard, Method method, BufferList request) override {

@@ -71,12 +71,16 @@ class RpcEndpoint {
   virtual void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
   // Sets a second list, which SetRevocationTimes does not replace. Call before any connection.
   virtual void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
+  // Refuses the peers that do not support the level for their role, and closes their connections.
+  virtual void SetRequiredLevels(FeatureLevels levels) = 0;
   // The pool's nodes. Connections are relayed only through these, and only to these.
   virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
   // The credential names of the processes whose connections this node relays.
   virtual std::vector<std::string> ListRelayedPeers() = 0;
   // The journals that hosts have announced on open connections.
   virtual std::set<JournalId> ListConnectedJournals() = 0;
+  // The level that the mount of each connected journal supports.
+  virtual std::map<JournalId, FeatureLevel> ListMountLevels() = 0;
   // True if this process saw the journal's last connection end, and no silence preceded that.
   virtual bool HasJournalClosed(JournalId journal) = 0;
   // When bytes of a large reply last arrived from the node at `address`.

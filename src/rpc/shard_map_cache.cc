@@ -138,6 +138,7 @@ void ShardMapCache::UpdateEndpoint() {
   std::ranges::transform(map_->nodes, std::back_inserter(addresses), &NodeInfo::address);
   endpoint_.SetNodeAddresses(std::move(addresses));
   endpoint_.SetRevocationTimes(map_->revocation_times);
+  endpoint_.SetRequiredLevels(map_->GetLevels());
   endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
                            EncodeToBuffers(ShardMapVersionRequest{map_->version}));
 }

@@ -6,6 +6,7 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kLevelCheckInterval = 250ms;
 
 bool MayHoldChanges(Tables& tables, JournalId id) {
   return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
@@ -74,10 +75,25 @@ Task<> Leader::StartTerm() {
     co_await SleepFor(kRetryDelay);
     log_index = co_await context_.Propose(command);
   }
+  while (!(co_await LogMapLevels()).ok()) co_await SleepFor(kRetryDelay);
+  scope_.Spawn(FollowMapLevels());
   co_await SleepUntil(start_time);
   leases_.EnableGrants(*log_index, context_.environment.GetWallTime().nanoseconds);
   is_started_ = true;
   started_.NotifyAll();
+}
+
+Task<Status> Leader::LogMapLevels() {
+  const FeatureLevels levels = context_.router.GetShardMap()->GetLevels();
+  if (context_.tables.levels().Includes(levels)) co_return Status();
+  co_return (co_await context_.Propose(SetLevelsCommand{levels})).status();
+}
+
+Task<> Leader::FollowMapLevels() {
+  while (!context_.tables.levels().Includes(kNewestLevels)) {
+    co_await SleepFor(kLevelCheckInterval);
+    std::ignore = co_await LogMapLevels();
+  }
 }
 
 Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {

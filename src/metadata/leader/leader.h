@@ -8,6 +8,7 @@
 #include "metadata/leader/rechunker.h"
 #include "metadata/leader/sealed_run.h"
 #include "metadata/state/file_locks.h"
+#include "protocol/upgrade.h"
 #include "rpc/rate_limiter.h"
 
 namespace hivefs::metadata {
@@ -45,6 +46,8 @@ class Leader {
       co_return co_await RecheckOtherJournals(caller.name, request);
     } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
       co_return co_await EvictJournal(request.journal);
+    } else if constexpr (std::is_same_v<Request, GetLoggedLevelsRequest>) {
+      co_return context_.tables.levels();
     } else if constexpr (std::is_same_v<Request, CommitRequest>) {
       CommitReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(request)));
       reply.is_metadata_full = space_.IsExhausted();
@@ -64,6 +67,9 @@ class Leader {
   }
 
   Task<> StartTerm();
+  // Logs the levels of the shard map, unless the shard has them.
+  Task<Status> LogMapLevels();
+  Task<> FollowMapLevels();
   Task<Result<RegisterReply>> RegisterMount(RegisterCommand command);
   Task<Result<ListOtherMountsReply>> RecheckOtherJournals(std::string host_name,
                                                           ListOtherMountsRequest request);

@@ -35,7 +35,8 @@ struct ShardContext {
       const TimePoint now = GetTime();
       co_await SleepUntil(now + kBusyBatchInterval - (now.time_since_epoch() % kBusyBatchInterval));
     }
-    if (!has_advanced_counters && !std::is_same_v<CommandType, StartTermCommand>) {
+    if (!has_advanced_counters && !std::is_same_v<CommandType, StartTermCommand> &&
+        !std::is_same_v<CommandType, SetLevelsCommand>) {
       // Awaiting an appended entry would let later commands overtake this one.
       const uint64_t last_index = replica.GetLastIndex();
       const Future<Result<std::any>> advanced = replica.Propose(

@@ -124,7 +124,12 @@ struct StartTermCommand {
   uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
 };
 
-// Precedes a leader's other commands, except StartTermCommand: an election alone changes no row.
+// Raises Tables::levels to those of the leader's shard map. Only logged from node level 1 on.
+struct SetLevelsCommand {
+  FeatureLevels levels;
+};
+
+// Precedes a leader's other commands, except the two above: an election alone changes no row.
 struct AdvanceCountersCommand {
   Timestamp time;  // See Tables::AdvanceCounters.
 };
@@ -157,6 +162,7 @@ struct MarkSharingCommand {
 bool HasGarbage(Tables& tables);
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const SetLevelsCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const AdvanceCountersCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& command);
@@ -207,11 +213,12 @@ void QueueRepairs(Tables& tables, const Steps& steps);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const EndRepairCommand& command);
 
-using Command = std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand,
-                             ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand,
-                             EndCommand, VoteRequest, ResolveRequest, AllocateSerialsRequest,
-                             StartTermCommand, ReapCommand, RemoveGarbageCommand, SealRequest,
-                             RechunkCommand, SetPresenceCommand, RepairRequest, EndRepairCommand,
-                             MarkSharingCommand, AdvanceCountersCommand, DropRetainedFilesRequest>;
+using Command =
+    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
+                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
+                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
+                 RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
+                 RepairRequest, EndRepairCommand, MarkSharingCommand, AdvanceCountersCommand,
+                 DropRetainedFilesRequest, SetLevelsCommand>;
 
 }  // namespace hivefs::metadata

@@ -37,6 +37,11 @@ Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command
   return state.tables.log_index();
 }
 
+Result<EmptyReply> ApplyCommand(ShardState& state, const SetLevelsCommand& command) {
+  state.tables.set_levels(state.tables.levels().Merge(command.levels));
+  return EmptyReply{};
+}
+
 Result<EmptyReply> ApplyCommand(ShardState& state, const AdvanceCountersCommand& command) {
   state.tables.AdvanceCounters(command.time);
   return EmptyReply{};

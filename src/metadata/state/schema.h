@@ -49,7 +49,8 @@ struct OutboxBounds {
 };
 
 // A log entry must have the same effect whichever program applies it. So a changed effect applies
-// only after a leader has logged its version in a StartTermCommand.
+// only after a leader has logged its version in a StartTermCommand. This enum gets no further
+// value, which release 0.3.0 would accept unchecked: later changes depend on ShardSummary::levels.
 enum class RuleVersion : uint8_t {
   k1,  // Release 0.1.0.
   k2,  // Records and the reaper respect intents, and inodes have a sole_writer.
@@ -63,6 +64,7 @@ struct ShardSummary {
   RuleVersion rule_version = RuleVersion::k1;
   uint64_t data_loss_count = 0;
   Extension<uint64_t> version_offset;  // An inode's version is a log index plus this.
+  Extension<FeatureLevels> levels;     // Only SetLevelsCommand changes them.
 };
 
 struct StoredEntry {

@@ -26,6 +26,9 @@ class Tables {
   uint64_t GetVersion() const { return log_index_ + summary_.version_offset.value_or(0); }
   bool has_rules(RuleVersion version) const { return summary_.rule_version >= version; }
   void set_rule_version(RuleVersion version) { summary_.rule_version = version; }
+  // The logged levels, on which the effect of a command may depend.
+  FeatureLevels levels() const { return summary_.levels.value_or(FeatureLevels{}); }
+  void set_levels(FeatureLevels levels) { summary_.levels = levels; }
   // Changes with each inode of the cache group, and so with a directory's entries.
   uint64_t GetGroupVersion(InodeId group) const { return group_versions_[GetVersionIndex(group)]; }
 

@@ -21,7 +21,7 @@ TEST(NodeFilesTest, ShardMapRoundTripsAndEveryChangedByteIsDetected) {
 }
 
 TEST(NodeFilesTest, OlderOrNewerVersionIsNotReportedAsCorruption) {
-  std::string content = EncodeStampFile({PoolId{7}, NodeId{2}, 0});
+  std::string content = EncodeStampFile({PoolId{7}, NodeId{2}, 0}, kNewestLevel);
   EXPECT_EQ(DecodeStampFile(content)->node, NodeId{2});
   for (const int version : {1, content[11] + 1}) {
     content[11] = static_cast<char>(version);
