@@ -58,7 +58,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, SimulatedClusterOptions
   PoolLayout layout{.pool = PoolId{simulator.random().Generate() | 1},
                     .replica_count = options_.replica_count,
                     .metadata_shard_count = options_.metadata_shard_count,
-                    .chunk_shard_count = options_.chunk_shard_count};
+                    .chunk_shard_count = options_.chunk_shard_count,
+                    .levels = options_.levels};
   for (uint32_t index = 0; index < options_.node_count; ++index) {
     NodeInfo& node = layout.nodes.emplace_back(DescribeNode(index));
     if (options_.rack_count != 0) node.rack = fmt::format("rack-{}", index % options_.rack_count);

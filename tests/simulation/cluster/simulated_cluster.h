@@ -76,6 +76,7 @@ struct SimulatedClusterOptions {
   uint32_t chunk_shard_count = 2;
   size_t node_loop_count = 1;
   ChunkingParameters chunking;
+  FeatureLevels levels = kNewestLevels;  // At the pool's creation.
   // The cluster fills in ids and addresses.
   NodeOptions node{.data_directories = {"/data"}};
   FilesystemOptions host{.journal_path = "/journal", .journal_size = 2 * kMiB};

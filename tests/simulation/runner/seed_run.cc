@@ -4,6 +4,7 @@
 
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
+#include "admin/upgrade.h"
 #include "audit/pool_audit.h"
 #include "simulation/runner/fault_schedule.h"
 #include "simulation/runner/rare_branch_counter.h"
@@ -45,6 +46,7 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
   options.node.control.dead_node_timeout = random.PickValue<Duration>({3s, 30s});
   options.host.write_wait = random.PickValue<Duration>({200ms, 3s, 30s});
   options.host.memory_bytes = random.PickValue({16 * kMiB, 384 * kMiB});
+  if (random.GenerateBool(0.25)) options.levels = {};
   spdlog::info("{} nodes, {} replicas, {} hosts, {} metadata and {} chunk shards, chunk size {}",
                options.node_count, options.replica_count, options.host_count,
                options.metadata_shard_count, options.chunk_shard_count, options.chunking.mean_size);
@@ -67,6 +69,8 @@ class SeedRun {
     RunPhase("setup", CreateFiles());
     RunPhase("recovery from faults", RunWorkloads());
     RunPhase("end of the workloads", StopWorkloads());
+    upgrade_tasks_.reset();
+    if (finishes_upgrade_) RunPhase("end of the upgrade", RepeatUpgradeFinish());
     if (kind_ == SeedKind::kJournalFaults) RunPhase("host forget", ForgetOldJournals());
     RunPhase("final replay", ReplayJournals());
     RunPhase("final reads", VerifyFiles());
@@ -165,6 +169,8 @@ class SeedRun {
   Task<Status> RunWorkloads() {
     for (const auto& workload : workloads_) workload->StartActors();
     const Duration duration = random_.GenerateDuration(5s, 30s);
+    if (finishes_upgrade_)
+      upgrade_tasks_->Spawn(FinishUpgradeAfter(random_.GenerateDuration(0s, duration)));
     if (is_fault_free_) {
       co_await SleepFor(duration);
       co_return Status();
@@ -182,6 +188,24 @@ class SeedRun {
       co_return co_await faults_.CheckPlannedStop();
     }
     co_return Status();
+  }
+
+  Task<> FinishUpgradeAfter(Duration delay) {
+    co_await SleepFor(delay);
+    std::ignore = co_await RepeatUpgradeFinish();
+    ++event_counts_["upgrade.finished_under_load"];
+  }
+
+  // The operator repeats the command after each failure.
+  Task<Status> RepeatUpgradeFinish() {
+    const FinishUpgradeOptions options{.raises_host_level = true, .ignores_blocking_hosts = true};
+    while (true) {
+      const Status status = co_await FinishUpgrade(cluster_.router(), options, LogStep);
+      if (status.ok()) co_return status;
+      spdlog::info("upgrade finish: {}", status.message());
+      ++event_counts_["upgrade.repeated_finish"];
+      co_await SleepFor(500ms);
+    }
   }
 
   Task<Status> StopWorkloads() {
@@ -293,6 +317,10 @@ class SeedRun {
   WorkloadContext context_{simulator_, cluster_, event_counts_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   FaultSchedule faults_{context_};
+  // The other seeds that start at level 0 stay there.
+  const bool finishes_upgrade_ =
+      cluster_.options().levels != kNewestLevels && random_.GenerateBool(0.7);
+  std::unique_ptr<TaskScope> upgrade_tasks_ = std::make_unique<TaskScope>();
 };
 
 }  // namespace
