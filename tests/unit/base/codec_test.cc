@@ -105,6 +105,12 @@ TEST(CodecTest, RejectsOutOfRangeValues) {
   EXPECT_FALSE(Decode<std::vector<NewSchema>>(EncodeToString(UINT64_MAX)).ok());
 }
 
+TEST(CodecTest, RejectsAValueWithoutAnEnumerator) {
+  enum class Sparse : uint8_t { k1 = 1, k3 = 3 };
+  for (uint32_t value = 0; value < 300; ++value)
+    EXPECT_EQ(Decode<Sparse>(EncodeToString(value)).ok(), value == 1 || value == 3) << value;
+}
+
 TEST(ChecksumTest, MatchesTheCrc32cCheckValue) {
   EXPECT_EQ(ComputeCrc32c("6789", ComputeCrc32c("12345")), 0xe3069283U);
 }

@@ -144,7 +144,7 @@ TEST_F(RpcEndpointTest, TimeoutAdaptsToALongRoundTrip) {
 TEST_F(RpcEndpointTest, AcknowledgesAMessageThatArrivesSlowly) {
   const auto stream = SendRawHeaders({kHello, {.payload_size = 1000}});
   RpcFrameReader reader(*stream, [] {});
-  ASSERT_OK(Await(reader.ReadFrame(0)));
+  ASSERT_OK(Await(reader.ReadFrame(kKiB)));
   for (int index = 0; index < 4; ++index) {
     ASSERT_OK(Await(stream->Write({Buffer::CopyFrom("x")})));
     simulator_.RunFor(100ms);
