@@ -5,6 +5,7 @@ install(TARGETS hivefs DESTINATION bin)
 install(FILES completion.bash RENAME hivefs
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/hivefs)
+install(PROGRAMS restart-nodes DESTINATION ${CMAKE_INSTALL_DATADIR}/hivefs)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 

@@ -20,6 +20,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.commands import REPOSITORY, run_command, run_hivefs, wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.releases import read_stamp_version
 
 ARCHIVE_PATHS = sorted(REPOSITORY.glob("tests/fixtures/pool-*.tar.xz"))
 COMMITTED_FILES = {
@@ -146,10 +147,11 @@ def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
     if (path := archived_cluster.directory / "trees.json").exists():
         assert describe_tree(directory.parent / "trees") == json.loads(path.read_text())
     archived_cluster.assert_consistent()
-    # Earlier releases refuse the disks from now on.
-    stamps = sorted(archived_cluster.directory.glob("node-0/**/node.stamp"))
-    versions = [int.from_bytes(path.read_bytes()[8:12]) for path in stamps]
-    assert versions == [3] + [2] * (len(stamps) - 1)
+    # Releases before 0.3.0 refuse the disks from now on, and 0.3.0 after the finish.
+    assert read_stamp_version(archived_cluster, "node-0") == 3
+    archived_cluster.run_admin("upgrade", "finish", "--hosts")
+    assert read_stamp_version(archived_cluster, "node-0") == 4
+    archived_cluster.assert_consistent()
 
 
 def test_a_new_copy_is_deduplicated_against_an_archived_pool(archived_cluster):

@@ -42,6 +42,15 @@ class FaultInjector:
                 crash.enter_context(self.crash([host]))
             yield
 
+    def remount(self, host):
+        """Ends the jobs of `host`, unmounts it cleanly, and mounts it again."""
+        self._workers.stop([host])
+        with self.record_fault("stop", [host]):
+            self._cluster.run_cluster_command("stop", host)
+            with self._record_mounts([host]):
+                self._cluster.start(host)
+        self._workers.start([host])
+
     def start_mount(self, host, **details):
         """Mounts the crashed `host` early. Its workers start when the crash ends."""
         with self._recorder.record_call("mount", host=host, details=details):

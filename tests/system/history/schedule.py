@@ -26,6 +26,13 @@ class Schedule:
             episode()
             self._faults.assert_all_running()
 
+    def run_node_faults(self, episode_count):
+        """Runs the episodes that neither add a node nor replace a disk."""
+        for _ in range(episode_count):
+            time.sleep(self._random.uniform(0, 2))
+            self._random.choice([self._fail_node, self._fail_node, self._cut_rack_power])()
+            self._faults.assert_all_running()
+
     def run_journal_faults(self):
         episodes = JournalFaults(self._audit).list_episodes()
         for episode in self._random.sample(episodes, len(episodes)):

@@ -1,0 +1,75 @@
+"""The promises hold in a pool of two releases: through an upgrade, a downgrade and the finish."""
+
+import subprocess
+import time
+
+import pytest
+
+from harness.commands import HIVEFS
+from harness.releases import PREVIOUS_HIVEFS, start_previous_cluster
+from history.audit import Audit
+from history.schedule import Schedule
+from test_history import CLUSTER_OPTIONS, assert_promises_hold
+
+
+
+def restart_with(audit, program, targets):
+    for target in targets:
+        audit.cluster.wait_until_healthy()
+        audit.cluster.programs[target] = program
+        if target in audit.cluster.hosts:
+            audit.faults.remount(target)
+        else:
+            with audit.faults.crash([target], "stop"):
+                pass
+
+
+def finish_after_power_cut(audit, *flags):
+    """Cuts the power of a node during the first attempt."""
+    cluster = audit.cluster
+    cluster.wait_until_healthy()
+    command = [HIVEFS, "upgrade", "finish", *flags, "--config", cluster.admin_config]
+    with subprocess.Popen(command) as process:
+        time.sleep(audit.random.uniform(0, 0.3))
+        with audit.faults.crash([audit.random.choice(cluster.nodes)]):
+            process.kill()
+    cluster.wait_until_healthy()
+    cluster.run_admin("upgrade", "finish", *flags)
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_through_an_upgrade_a_downgrade_and_the_finish(
+    start_cluster, tmp_path, request
+):
+    seed = request.config.getoption("fault_seed")
+    options = CLUSTER_OPTIONS[seed % len(CLUSTER_OPTIONS)]
+    cluster = start_previous_cluster(
+        start_cluster, hosts=3, fault_injection=True, gc_interval="300ms", **options
+    )
+    audit = Audit(cluster, tmp_path / "history", seed)
+    request.addfinalizer(audit.workers.kill_all)
+    audit.start_load()
+    schedule = Schedule(audit)
+    nodes = audit.random.sample(cluster.nodes, len(cluster.nodes))
+    first_nodes, other_nodes = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
+
+    restart_with(audit, HIVEFS, [*first_nodes, "host-0"])
+    schedule.run_node_faults(2)
+    restart_with(audit, HIVEFS, [*other_nodes, "host-1"])
+    schedule.run_node_faults(1)
+
+    restart_with(audit, PREVIOUS_HIVEFS, [*first_nodes, "host-0"])
+    schedule.run_node_faults(2)
+    restart_with(audit, PREVIOUS_HIVEFS, other_nodes)
+    schedule.run_node_faults(1)
+
+    restart_with(audit, HIVEFS, nodes)
+    finish_after_power_cut(audit)
+    assert cluster.get_levels() == (1, 0)
+    schedule.run_node_faults(2)
+
+    restart_with(audit, HIVEFS, ["host-0", "host-2"])
+    finish_after_power_cut(audit, "--hosts")
+    assert cluster.get_levels() == (1, 1)
+    schedule.run_node_faults(1)
+    assert_promises_hold(audit)
