@@ -32,6 +32,7 @@ def test_debian_package_has_the_program_and_its_system_files(tmp_path):
     assert ".SS hivefs node confirm-disk" in man_page
 
     script = 'source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _complete_hivefs'
+    assert "Example:" in run_command(prefix / "share/hivefs/restart-nodes", "--help").stdout
     completion = prefix / "share/bash-completion/completions/hivefs"
     command = ["bash", "-c", script + '; echo "${COMPREPLY[@]}"', completion, prefix / "bin/hivefs"]
     assert run_command(*command, "node", "r").stdout.split() == ["run", "remove"]
