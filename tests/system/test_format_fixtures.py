@@ -29,6 +29,9 @@ COMMITTED_FILES = {
     "sparse": bytes(MIB) + b"end",
 }
 JOURNALED_CONTENT = generate_bytes(8 * KIB, seed=2) + bytes(MIB) + b"end"
+BLOCK_SIZE = 4 * KIB
+SUPERBLOCK_COUNT = 4
+ORIGIN_SLICE = slice(1176, 1200)
 
 
 def describe_tree(root):
@@ -104,6 +107,26 @@ def issue_credentials(cluster):
         cluster.run_admin("credential", "issue", *identity, path.with_suffix(".pem"))
 
 
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 * (checksum & 1))
+    return checksum ^ 0xFFFFFFFF
+
+
+def clear_journal_origin(path):
+    """A mount would recognize an extracted journal as a copy (docs/formats/journal.md)."""
+    with open(path, "r+b") as journal:
+        for offset in range(0, SUPERBLOCK_COUNT * BLOCK_SIZE, BLOCK_SIZE):
+            block = bytearray(os.pread(journal.fileno(), BLOCK_SIZE, offset))
+            if any(block[ORIGIN_SLICE]):
+                block[ORIGIN_SLICE] = bytes(len(block[ORIGIN_SLICE]))
+                block[-4:] = compute_crc32c(block[:-4]).to_bytes(4, "little")
+                os.pwrite(journal.fileno(), block, offset)
+
+
 def reserve_address(ip_address):
     """Returns None while a concurrent test run uses the archived pool's address."""
     with contextlib.suppress(OSError):
@@ -115,6 +138,8 @@ def start_archived_cluster(archive_path, tmp_path, start_cluster):
     cluster = Cluster(tmp_path / "cluster-0")
     cluster.directory.mkdir()
     run_command("tar", "-xf", archive_path, "-C", cluster.directory)
+    for journal_path in cluster.directory.glob("host-*/journal"):
+        clear_journal_origin(journal_path)
     issue_credentials(cluster)
     ip_address = tomllib.loads(cluster.admin_config.read_text())["nodes"][0].partition(":")[0]
     with wait_until(lambda: reserve_address(ip_address)):

@@ -226,10 +226,10 @@ def test_forced_finish_keeps_the_writes_of_a_refused_host(upgraded_cluster):
         cluster.partition("host-1")
         file.write(content)
         os.fsync(file.fileno())
-        assert "host-1" in run_refused_finish(cluster, "--hosts")
-        cluster.run_admin("upgrade", "finish", "--hosts", "--force")
-        cluster.heal("host-1")
-        wait_until(lambda: f"requires {REQUIRED_RELEASE}" in cluster.read_log("host-1"))
+    assert "host-1" in run_refused_finish(cluster, "--hosts")
+    cluster.run_admin("upgrade", "finish", "--hosts", "--force")
+    cluster.heal("host-1")
+    wait_until(lambda: f"requires {REQUIRED_RELEASE}" in cluster.read_log("host-1"))
     cluster.cut_power("host-1")
     assert (cluster.get_mount(0) / "journaled").read_bytes() == b""
     cluster.programs["host-1"] = HIVEFS

@@ -12,7 +12,6 @@ from history.schedule import Schedule
 from test_history import CLUSTER_OPTIONS, assert_promises_hold
 
 
-
 def restart_with(audit, program, targets):
     for target in targets:
         audit.cluster.wait_until_healthy()

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from unittest import mock
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.commands import HIVEFS, REPOSITORY, run_command
 
@@ -46,6 +48,8 @@ class MixedCluster(Cluster):
 
 def start_previous_cluster(start_cluster, **options):
     """Creates a pool with the previous release. `start_cluster` is the fixture of that name."""
+    if PREVIOUS_HIVEFS.with_name("unavailable").exists():
+        pytest.skip("this tree has no git history from which to build the previous release")
     assert PREVIOUS_HIVEFS.exists(), f"{PREVIOUS_HIVEFS} is missing; run `make previous-release`"
     with mock.patch("harness.commands.HIVEFS", PREVIOUS_HIVEFS):
         cluster = start_cluster(**options)

@@ -84,7 +84,13 @@ TEST_F(RestoredStoreTest, ContainersWithoutLocationsAreKeptUntilTheIndexIsCurren
   const SimulatedDiskImage backup = disk.TakeSnapshot();
   // Unlike an uploaded copy, a repaired one has no log index, so no recovery stages it.
   nodes_[1]->Kill();
-  for (int round = 0; round < 4; ++round) {
+  // A container's disk is random, and the test needs one that the restore of disk 0 keeps.
+  const auto is_on_first_disk = [](const std::string& path) {
+    return path.starts_with("/disk-0/");
+  };
+  for (int round = 0; round < 4 || std::ranges::all_of(list_containers(), is_on_first_disk);
+       ++round) {
+    ASSERT_LT(round, 40);
     StoreSeparately(5);
     StartNode(1);
     SettleNodes();

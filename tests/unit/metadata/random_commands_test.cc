@@ -28,7 +28,9 @@ class ValueGenerator {
     if constexpr (std::is_same_v<T, bool>) {
       value = random_.GenerateBool();
     } else if constexpr (std::is_enum_v<T>) {
-      value = static_cast<T>(random_.GenerateBelow(4));
+      do {
+        value = static_cast<T>(random_.GenerateBelow(4));
+      } while (!Decode<T>(EncodeToString(value)).ok());
     } else if constexpr (std::is_integral_v<T>) {
       value = static_cast<T>(random_.GenerateBool(0.7)
                                  ? random_.GenerateBelow(4)

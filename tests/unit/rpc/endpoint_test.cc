@@ -305,7 +305,7 @@ TEST_F(RelayTest, OnlyANodeMayStateAnotherIdentity) {
           {kHello}};
       HIVEFS_CO_TRY(co_await stream->Write(SerializeRpcFrames(frames)));
       RpcFrameReader reader(*stream, [] {});
-      co_return (co_await reader.ReadFrame(0)).status();
+      co_return (co_await reader.ReadFrame(kKiB)).status();
     }));
     EXPECT_EQ(status.ok(), process == &relay_);
   }
