@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.commands import run_command, wait_until
+from harness.commands import run_command, run_hivefs, wait_until
+from harness.containers import OWN_PID_NAMESPACE
 from harness.posix import expect_errno, open_descriptor, requires_root
 
 pytestmark = requires_root
@@ -152,19 +153,12 @@ def test_a_mount_point_may_end_in_a_dot(cluster, mounts):
         assert os.listdir(mounts[1]) == ["file"]
 
 
-@pytest.mark.parametrize(
-    ("flag", "prefix"),
-    [
-        ("ro", ()),
-        ("rw", ()),
-        pytest.param(
-            "ro",
-            ("unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=unchanged"),
-            marks=pytest.mark.xfail(reason="the mount's /proc does not show the copy"),
-        ),
-    ],
-)
-def test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash(cluster, flag, prefix):
+@contextlib.contextmanager
+def crash_mount_with_a_copy(cluster, flag):
+    """Yields the dead mount's path, and a shell in a mount namespace whose copy has `flag`.
+
+    After a line of input, the shell creates "file" in the mount.
+    """
     cluster.run_cluster_command("stop", "host-0")
     parent = cluster.directory / "parent"
     parent.mkdir()
@@ -180,11 +174,48 @@ def test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash(cluster, flag
             shell = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
             stack.enter_context(shell)
             shell.stdout.readline()
-        with cluster.run_mount_process("host-0", path, prefix=prefix):
+        yield path, shell
+
+
+@pytest.mark.parametrize("flag", ["ro", "rw"])
+def test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash(cluster, flag):
+    with (
+        crash_mount_with_a_copy(cluster, flag) as (path, shell),
+        cluster.run_mount_process("host-0", path),
+    ):
+        wait_until(lambda: is_serving(path), 60)
+        _, message = shell.communicate("\n", 30)
+        if KEEPS_DEAD_MOUNT or flag == "ro":
+            assert os.listdir(path) == []
+            assert os.strerror(errno.ENOTCONN if KEEPS_DEAD_MOUNT else errno.EROFS) in message
+        else:
+            assert os.listdir(path) == ["file"]
+
+
+@pytest.mark.skipif(KEEPS_DEAD_MOUNT, reason="before Linux 6.5, the new mount does not propagate")
+def test_a_read_only_copy_that_the_new_mount_cannot_see_permits_no_change(cluster, mounts):
+    """The copy loses its flag, but its processes are outside the mount's PID namespace."""
+    prefix = [*OWN_PID_NAMESPACE, "--propagation=unchanged"]
+    with (
+        crash_mount_with_a_copy(cluster, "ro") as (path, shell),
+        cluster.run_mount_process("host-0", path, prefix=prefix),
+    ):
+        wait_until(lambda: run_hivefs("drain", path, check=False).returncode == 0, 60)
+        _, message = shell.communicate("\n", 30)
+        assert os.strerror(errno.EACCES) in message
+        assert os.listdir(mounts[1]) == []
+
+
+@pytest.mark.skipif(KEEPS_DEAD_MOUNT, reason="before Linux 6.5, the new mount does not propagate")
+@pytest.mark.xfail(reason="/proc does not show the copy", raises=AssertionError)
+def test_a_copy_in_a_namespace_without_processes_keeps_its_flags_after_a_crash(cluster):
+    with (
+        crash_mount_with_a_copy(cluster, "ro") as (path, shell),
+        open(f"/proc/{shell.pid}/ns/mnt") as namespace,
+    ):
+        shell.communicate("", 30)
+        with cluster.run_mount_process("host-0", path):
             wait_until(lambda: is_serving(path), 60)
-            _, message = shell.communicate("\n", 30)
-            if KEEPS_DEAD_MOUNT or flag == "ro":
-                assert os.listdir(path) == []
-                assert os.strerror(errno.ENOTCONN if KEEPS_DEAD_MOUNT else errno.EROFS) in message
-            else:
-                assert os.listdir(path) == ["file"]
+            option = f"--mount=/proc/{os.getpid()}/fd/{namespace.fileno()}"
+            result = run_command("nsenter", option, "touch", path / "file", check=False)
+            assert (os.listdir(path), result.returncode) == ([], 1)
