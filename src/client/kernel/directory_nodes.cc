@@ -138,6 +138,15 @@ bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) con
   return true;
 }
 
+std::vector<KernelNodeId> DirectoryNodes::ListChildren(KernelNodeId parent) const {
+  std::vector<KernelNodeId> children;
+  for (auto entry = entries_.lower_bound({parent});
+       entry != entries_.end() && entry->first.parent == parent; ++entry) {
+    children.push_back(entry->second);
+  }
+  return children;
+}
+
 std::set<std::string> DirectoryNodes::ListPossibleNames(InodeId directory) const {
   const auto location = locations_.find(nodes_.GetCurrentNode(directory));
   if (location == locations_.end()) return {};

@@ -66,6 +66,8 @@ class DirectoryNodes {
   KernelNodeId FindNode(const EntryKey& key) const;
   // Returns the last known entry of `node`. Its parent is 0 if there is none.
   EntryKey FindEntry(KernelNodeId node) const;
+  // Returns the directories whose last known entry is in `parent`.
+  std::vector<KernelNodeId> ListChildren(KernelNodeId parent) const;
   // Returns each name under which the kernel may have the current node of `directory`.
   std::set<std::string> ListPossibleNames(InodeId directory) const;
   // Returns the last known path of `node` below the root, unless it passes through a retired node.

@@ -34,8 +34,8 @@ NameCoherence::NameCoherence(Filesystem& host_filesystem, FuseDevice& device, Ca
       kernel(device, nodes),
       walks(filesystem, kernel, entries, moves, std::move(callbacks.count_requests)),
       permissions(filesystem, kernel, entries, moves, std::move(callbacks.reload_file)),
-      orphans(filesystem, kernel, permissions.state(), links.state(), reserved_directory,
-              std::move(callbacks.is_open_file)) {
+      orphans(filesystem, kernel, moves, permissions.state(), links.state(), reserved_directory,
+              walks.open_directories(), std::move(callbacks.is_open_file)) {
   filesystem.SetKernelNameCache(this);
 }
 

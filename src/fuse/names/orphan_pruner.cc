@@ -1,5 +1,7 @@
 #include "fuse/names/orphan_pruner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "async/wait.h"
 
 namespace hivefs {
@@ -21,18 +23,26 @@ bool OrphanPruner::MayBeOpenWithoutHandle(InodeId inode) const {
 
 Task<> OrphanPruner::PruneOrphans(std::vector<InodeId> orphans) {
   co_await PruneEntries(orphans);
+  const TimePoint deadline = GetTime() + kForgetTimeout;
   std::vector<KernelNodeId> nodes;
   std::vector<FuseNotification> notifications;
+  std::map<KernelNodeId, Future<>> emptied_directories;
   for (const InodeId inode : orphans) {
     const KernelNodeId node = nodes_.GetCurrentNode(inode);
     if (!links_.IsNameless(node) || is_open_file_(node)) continue;
     std::vector<FuseNotification> removals = reserved_directory_.TakeEntries(node);
     if (!removals.empty()) nodes.push_back(node);
     std::ranges::move(removals, std::back_inserter(notifications));
+    if (!HasSubdirectory(node)) continue;
+    emptied_directories.emplace(node,
+                                tasks_.Submit([this, node] { return RemoveSubdirectories(node); }));
   }
-  if (nodes.empty()) co_return;
-  const TimePoint deadline = GetTime() + kForgetTimeout;
-  co_await AwaitUntil(deadline, kernel_.SendNotifications(std::move(notifications)));
+  if (!notifications.empty())
+    co_await AwaitUntil(deadline, kernel_.SendNotifications(std::move(notifications)));
+  for (const auto& [node, removal] : emptied_directories) {
+    co_await AwaitUntil(deadline, removal);
+    if (!HasSubdirectory(node)) nodes.push_back(node);
+  }
   const auto is_in_kernel = [this](KernelNodeId node) { return links_.IsNameless(node); };
   while (std::ranges::any_of(nodes, is_in_kernel) && GetTime() < deadline)
     co_await SleepFor(kForgetPollInterval);
@@ -40,7 +50,8 @@ Task<> OrphanPruner::PruneOrphans(std::vector<InodeId> orphans) {
 
 Task<> OrphanPruner::PruneEntries(const std::vector<InodeId>& orphans) {
   const auto is_in_kernel = [this](KernelNodeId node) {
-    return S_ISREG(permissions_.GetFileType(node));
+    const uint32_t type = permissions_.GetFileType(node);
+    return type != 0 && !S_ISDIR(type);
   };
   std::vector<KernelNodeId> nodes;
   std::vector<FuseNotification> notifications;
@@ -62,6 +73,31 @@ Task<> OrphanPruner::PruneEntries(const std::vector<InodeId>& orphans) {
   for (const KernelNodeId node : nodes) links_.RecordPrune(node);
   if (!nodes.empty() && !std::exchange(is_ending_watches_, true))
     tasks_.Spawn(EndWatches(std::move(nodes)));
+}
+
+Task<> OrphanPruner::RemoveSubdirectories(KernelNodeId directory) {
+  if (!visited_directories_.insert(directory).second) co_return;
+  const absl::Cleanup end_removal = [&] { visited_directories_.erase(directory); };
+  for (const KernelNodeId node : moves_.directories().ListChildren(directory)) {
+    const InodeId inode = nodes_.GetInode(node);
+    const Result<AttributeReply> reply = co_await filesystem_.GetAttributes(inode);
+    if (!reply.ok() && reply.status().ToErrno() != ESTALE) co_return;
+    const bool is_removed = !reply.ok() || reply->attributes.link_count == 0;
+    if (!is_removed && !nodes_.IsRetired(node)) {
+      co_await moves_.FollowMove(node, 0);
+      continue;
+    }
+    // Detaching `node` would drop the mounts on the moved directories below it.
+    if (is_removed) co_await RemoveSubdirectories(node);
+    // Once an open directory is detached, nothing removes the entries that it caches later.
+    const EntryKey entry = moves_.directories().FindEntry(node);
+    if (entry.parent != directory || open_directories_.contains(node) ||
+        (is_removed && HasSubdirectory(node)))
+      continue;
+    moves_.ForgetNode(node);
+    co_await kernel_.SendNotifications(std::vector(
+        1, EncodeEntryInvalidation(directory.value, entry.name, /*expires_only=*/false)));
+  }
 }
 
 Task<> OrphanPruner::EndWatches(std::vector<KernelNodeId> nodes) {
