@@ -217,6 +217,17 @@ void CheckUndecodableEntries(const PoolStatus& status, Warnings& warnings) {
                       "Upgrade and restart these nodes. `hivefs node list` shows the versions."});
 }
 
+void CheckFeatureLevels(const ShardMap& map, Warnings& warnings) {
+  const FeatureLevels levels = map.GetLevels();
+  if (levels.Includes(kNewestLevels)) return;
+  warnings.push_back(
+      {"upgrade_unfinished", PoolHealth::kOk,
+       fmt::format("the pool still admits {} of hivefs {}, so some fixes of {} may not apply",
+                   levels.node < kNewestLevel ? "nodes and hosts" : "hosts",
+                   GetReleaseName(levels.host), GetReleaseName(kNewestLevel)),
+       "`hivefs upgrade status` shows the next step."});
+}
+
 void CheckRacks(const ShardMap& map, Warnings& warnings) {
   const uint64_t shard_count = CountRackDependentShards(map);
   if (shard_count == 0) return;
@@ -435,6 +446,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckForks(status, warnings);
   CheckAcceptedLosses(status, warnings);
   CheckUndecodableEntries(status, warnings);
+  CheckFeatureLevels(status.map, warnings);
   CheckEnlargedQuorums(status, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);

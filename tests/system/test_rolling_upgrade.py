@@ -208,8 +208,10 @@ def test_finish_for_hosts_waits_for_earlier_mounts(upgraded_cluster):
     cluster.restart_with(HIVEFS, "host-0")
     message = run_refused_finish(cluster, "--hosts")
     assert "host-1" in message and "host-0" not in message
+    assert "upgrade_unfinished" in cluster.run_admin("status", "--check").stdout
     cluster.restart_with(HIVEFS, "host-1")
     cluster.run_admin("upgrade", "finish", "--hosts")
+    assert "upgrade_unfinished" not in cluster.run_admin("status").stdout
     assert cluster.get_levels() == (1, 1)
     cluster.run_cluster_command("stop", "host-1")
     cluster.programs["host-1"] = PREVIOUS_HIVEFS

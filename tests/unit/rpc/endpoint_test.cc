@@ -131,6 +131,29 @@ TEST_F(RpcEndpointTest, SilentPeerFailsCallsUntilItAnswers) {
   EXPECT_THAT(received_values_, testing::Not(testing::Contains(1)));
 }
 
+TEST_F(RpcEndpointTest, RefusesAPeerBelowTheLevelOfItsRole) {
+  ASSERT_OK(CallNode());
+  node_endpoint_.SetRequiredLevels({.node = kNewestLevel + 1, .host = kNewestLevel});
+  simulator_.RunFor(100ms);
+  EXPECT_OK(CallNode());
+  // A hello without a payload is that of release 0.3.0.
+  EXPECT_THAT(ReadUntilClosed(*SendRawHeaders({kHello})), HasSubstr("the pool requires hivefs"));
+
+  node_endpoint_.SetRequiredLevels({.node = kNewestLevel + 1, .host = kNewestLevel + 1});
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(CallNode().code(), ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(RpcEndpointTest, AMethodAboveThePeersLevelIsNotRetryable) {
+  const auto call_unserved_method = [this](FeatureLevel min_level) {
+    const Method method{.name = "test.Unserved", .min_level = min_level};
+    return Await(host_.Submit([&] { return host_endpoint_.CallRaw(kAddress, {}, method, {}); }))
+        .status();
+  };
+  EXPECT_EQ(call_unserved_method(kNewestLevel).code(), ErrorCode::kNotLeader);
+  EXPECT_EQ(call_unserved_method(kNewestLevel + 1).code(), ErrorCode::kUnsupportedVersion);
+}
+
 TEST_F(RpcEndpointTest, TimeoutAdaptsToALongRoundTrip) {
   ASSERT_OK(CallNode());
   simulator_.fabric().latency() = {.minimum = 1s, .maximum = 1100ms};
