@@ -1,4 +1,4 @@
-# A file's change time moves back after the removal of one of its links (partly open)
+# A file's change time moves back after the removal of one of its links
 
 **Found by** an independent tester (a model). A host writes a file, and within a second removes or replaces another link of it, in a directory that it does not own.
 Once the write commits, the change time falls back to that of the write.
@@ -12,4 +12,6 @@ Once the write commits, the change time falls back to that of the write.
 **Still open.** After that timeout the time can still move back. In a full pool the removal does not wait, because it may be what frees the space. To apply the later of the two times would change the effect of a log entry,
 and so needs a [new format](../docs/formats/evolution.md). It must still reset a future time ([411](411-clock-read-before-a-wait.md)).
 
-**Tests.** `test_link_removals.py`. `test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink` is expected to fail.
+**Superseded** at node level 1 by [1202](1202-records-keep-a-later-change-time.md).
+
+**Tests.** `test_link_removals.py`.

@@ -145,6 +145,13 @@ Timestamp AdjustOperationTime(Timestamp time, Timestamp observed_change_time, co
                                                : Timestamp{last.seconds + 1, 0};
 }
 
+bool KeepsLaterChangeTime(const Operation& operation) {
+  const auto* change = std::get_if<SetAttributesOperation>(&operation);
+  if (change == nullptr) return std::holds_alternative<WriteOperation>(operation);
+  return change->permissions || change->uid || change->gid || change->size || change->access_time ||
+         change->modify_time || !change->xattrs.empty();
+}
+
 Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
                                                  const Inode& inode) {
   if (!operation.derivation) return operation;

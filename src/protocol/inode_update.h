@@ -28,6 +28,11 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
 // change of `inode` has intervened. Otherwise a wrong clock's time in the future is reset.
 Timestamp AdjustOperationTime(Timestamp time, Timestamp observed_change_time, const Inode& inode);
 
+// A request, such as the removal of another link, can overtake the records of an inode's owner.
+// Returns true if the record `operation` then keeps the later change time of that request. A record
+// that sets only the change time does not, because a host uses it to reset a time in the future.
+bool KeepsLaterChangeTime(const Operation& operation);
+
 // Returns `operation` with absolute values for `inode` in place of its derivation.
 Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
                                                  const Inode& inode);

@@ -157,6 +157,8 @@ struct CommitRequest {
   std::vector<uint64_t> released_prepare_ids;  // Each was answered.
   bool release_earlier_prepares = false;       // All of earlier mount epochs.
   std::vector<OwnedInode> released_inodes;     // Ignored unless the generation matches.
+  // If set, KeepsLaterChangeTime applies to the records. It needs node level 1.
+  Extension<bool> keeps_later_change_times;
 };
 
 // The detail of a kBusy status.

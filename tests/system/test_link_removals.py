@@ -69,3 +69,13 @@ def test_a_link_is_removed_although_a_full_pool_refuses_the_writes(start_cluster
     cluster = remove_link_in_full_pool(start_cluster)
     assert sorted(os.listdir(cluster.get_mount(1))) == ["file", "filler"]
     cluster.kill("host-0")
+
+
+def test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink(start_cluster):
+    cluster = remove_link_in_full_pool(start_cluster)
+    change_time = (cluster.get_mount(0) / "file").stat().st_ctime_ns
+    (cluster.get_mount(1) / "filler").unlink()
+    cluster.drain(1)
+    cluster.collect_garbage()
+    cluster.drain(0)
+    assert (cluster.get_mount(1) / "file").stat().st_ctime_ns == change_time

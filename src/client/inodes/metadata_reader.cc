@@ -43,13 +43,17 @@ Result<HostInodePointer> RequireDirectory(Result<HostInodePointer> inode) {
 // `inode` may already reflect a prefix of `changes`.
 Status ApplyToAttributes(std::vector<Operation> changes, Inode& inode) {
   for (Operation& change : changes) {
+    const Timestamp previous_change_time = inode.attributes.change_time;
     if (const auto* write = std::get_if<WriteOperation>(&change)) {
       ApplyWriteAttributes(*write, inode);
-      continue;
+    } else {
+      auto& update = std::get<SetAttributesOperation>(change);
+      for (XattrChange& xattr : update.xattrs) xattr.condition = XattrCondition::kNone;
+      HIVEFS_TRY(ApplySetAttributes(update, inode));
     }
-    auto& update = std::get<SetAttributesOperation>(change);
-    for (XattrChange& xattr : update.xattrs) xattr.condition = XattrCondition::kNone;
-    HIVEFS_TRY(ApplySetAttributes(update, inode));
+    if (KeepsLaterChangeTime(change)) {
+      inode.attributes.change_time = std::max(inode.attributes.change_time, previous_change_time);
+    }
   }
   return {};
 }

@@ -59,8 +59,10 @@ Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
   if (!inode->AcceptsRecords() || inode->content != content) co_return false;
   operation = HIVEFS_CO_TRY(ResolveDerivation(AssignTime(operation, *inode), inode->state));
   HIVEFS_CO_TRY(BeginCommit(interrupt));
+  const bool resets_change_time = operation.time < inode->state.attributes.change_time;
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
-  content->SetAttributes(std::move(operation));
+  content->SetAttributes(operation);
+  if (resets_change_time) content->SetAttributes({.inode = inode->id(), .time = operation.time});
   inode->last_change_time = GetTime();
   if (std::ranges::none_of(inode->handles, &OpenFile::expects_flush) ||
       host_.get_sync_mode() == SyncMode::kAll) {
@@ -82,10 +84,16 @@ Task<Result<bool>> AttributeWriter::TryAppendRecord(HostInodePointer inode,
     co_return false;
   }
   HIVEFS_CO_TRY(BeginCommit(interrupt));
+  const bool resets_change_time =
+      operation.time < inode->state.attributes.change_time && KeepsLaterChangeTime(operation);
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   inode->last_change_time = GetTime();
   HIVEFS_CO_TRY(co_await pipeline.WaitUntilDurable(pipeline.Append(
       std::move(reservation), std::move(operation), inode->state.owner.generation)));
+  // The change has taken effect, so the call succeeds even if its time cannot be reset.
+  if (resets_change_time && inode->AcceptsRecords()) {
+    std::ignore = co_await TryAppendRecord(inode, {.inode = inode->id()}, nullptr);
+  }
   co_return true;
 }
 

@@ -18,14 +18,21 @@ bool IsSynchronous(const HostContext& host, const OpenFile& file) {
   return file.is_synchronous || host.get_sync_mode() == SyncMode::kAll;
 }
 
-void RecordContentChange(HostInode& inode, Timestamp time) {
-  ApplyWriteAttributes({.min_size = inode.content->GetSize(), .time = time}, inode.state);
-}
-
 // `operation` cannot fail.
 void ChangeAttributes(HostInode& inode, SetAttributesOperation operation) {
   TakeValue(ApplySetAttributes(operation, inode.state));
   inode.content->SetAttributes(std::move(operation));
+}
+
+// No other record moves a change time back (see KeepsLaterChangeTime).
+void ResetFutureChangeTime(HostInode& inode, Timestamp now) {
+  if (now < inode.state.attributes.change_time)
+    ChangeAttributes(inode, {.inode = inode.id(), .time = now});
+}
+
+void RecordContentChange(HostInode& inode, Timestamp time) {
+  ResetFutureChangeTime(inode, time);
+  ApplyWriteAttributes({.min_size = inode.content->GetSize(), .time = time}, inode.state);
 }
 
 }  // namespace
@@ -107,6 +114,7 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
   }
   // A deduplicating pool cannot reserve space, so an allocation only sets the size.
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && offset + length > size) {
+    ResetFutureChangeTime(inode, now);
     ChangeAttributes(
         inode, {.inode = inode.id(), .size = offset + length, .modify_time = now, .time = now});
   }

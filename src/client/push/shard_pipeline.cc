@@ -313,6 +313,7 @@ TimePoint ShardPipeline::ScheduleCommit() {
 Task<Status> ShardPipeline::SendCommit() {
   CommitRequest request = std::exchange(next_commit_, {});
   request.mount = mount_;
+  if (router_.GetShardMap()->GetLevels().node >= kLevel1) request.keeps_later_change_times = true;
   release_deadline_ = kNoDeadline;
   ++started_commit_count_;
   size_t byte_count = 0;

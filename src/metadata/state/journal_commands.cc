@@ -90,7 +90,8 @@ Status CheckRecordAgainstIntents(ShardState& state, const Steps& steps) {
   return status.ok() ? status : Status(ErrorCode::kUnavailable, status.message());
 }
 
-Status ApplyRecord(ShardState& state, JournalId journal, const Record& record) {
+Status ApplyRecord(ShardState& state, const CommitRequest& command, const Record& record) {
+  const JournalId journal = command.mount.journal;
   Tables& tables = state.tables;
   HIVEFS_TRY(ValidateOperation(record.operation));
   if (const auto* create = std::get_if<CreateOperation>(&record.operation)) {
@@ -104,7 +105,17 @@ Status ApplyRecord(ShardState& state, JournalId journal, const Record& record) {
   HIVEFS_TRY(CheckRecordAgainstIntents(state, plan.steps));
   HIVEFS_TRY(CheckRecordOwnership(tables, journal, record, plan.steps));
   HIVEFS_TRY(CheckSteps(tables, journal, plan.steps));
+  if (!command.keeps_later_change_times.value_or(false) ||
+      !KeepsLaterChangeTime(record.operation)) {
+    ApplySteps(tables, journal, plan.steps);
+    return {};
+  }
+  const Timestamp change_time = tables.ShareInode(plan.target)->attributes.change_time;
   ApplySteps(tables, journal, plan.steps);
+  if (tables.ShareInode(plan.target)->attributes.change_time < change_time) {
+    ApplySteps(tables, journal,
+               {SetAttributesOperation{.inode = plan.target, .time = change_time}});
+  }
   return {};
 }
 
@@ -115,7 +126,7 @@ Status ApplyRecords(ShardState& state, const CommitRequest& command, JournalStat
     if (record.sequence <= watermark) continue;
     const Status status =
         record.predecessor == watermark
-            ? ApplyRecord(state, command.mount.journal, record)
+            ? ApplyRecord(state, command, record)
             : MakeError(ErrorCode::kConflict, "predecessor {}.{} is not the watermark {}.{}",
                         record.predecessor.mount_epoch, record.predecessor.counter,
                         watermark.mount_epoch, watermark.counter);

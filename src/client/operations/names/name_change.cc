@@ -10,7 +10,7 @@ namespace {
 
 // An owned directory keeps all entries in memory, up to this part of the host's limit.
 constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
-// The kernel holds the directory's lock meanwhile, and the upload may be impossible.
+// Level 0 only. The kernel holds the directory's lock meanwhile, and the upload may be impossible.
 constexpr Duration kLinkRemovalDrainTimeout = 5s;
 constexpr int kMaxResolutionCount = 16;
 
@@ -210,10 +210,11 @@ Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order or
 }
 
 Task<Status> NameChange::WaitForEarlierRecords(HostInodePointer inode, Order order) {
-  // A write's record assigns its own change time, so it must precede the request if the file
-  // keeps a link. A failure must not prevent a removal, which may free the space for that record.
-  if (!inode->directory && inode->IsOwned() && inode->state.attributes.link_count > 1 &&
-      !host_.pipeline->IsPoolFull()) {
+  // Level 0 only: a write's record assigns its own change time, so it must precede the request if
+  // the file keeps a link. A failure must not prevent a removal, which may free the space for that
+  // record.
+  if (host_.router->GetShardMap()->GetLevels().node == kLevel0 && !inode->directory &&
+      inode->IsOwned() && inode->state.attributes.link_count > 1 && !host_.pipeline->IsPoolFull()) {
     std::ignore = co_await AwaitFor(kLinkRemovalDrainTimeout, host_.DrainInode(inode));
   }
   // Otherwise writes commute with the request, so a removal does not wait for uploads.
