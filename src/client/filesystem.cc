@@ -58,7 +58,7 @@ void Filesystem::SetSyncModeSource(std::function<SyncMode()> get_mode) {
   host_->context.get_sync_mode = std::move(get_mode);
 }
 
-NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
+KernelInodeTable& Filesystem::GetKernelInodeTable() { return host_->context.nodes; }
 
 uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 

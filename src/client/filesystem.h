@@ -44,7 +44,7 @@ class Filesystem {
   void SetKernelFileCache(KernelFileCache* cache);
   // Each change calls `get_mode`, except a write, which has O_DSYNC instead.
   void SetSyncModeSource(std::function<SyncMode()> get_mode);
-  NodeTable& GetNodeTable();
+  KernelInodeTable& GetKernelInodeTable();
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();

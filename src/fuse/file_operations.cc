@@ -20,7 +20,7 @@ uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSiz
 // With FUSE_HANDLE_KILLPRIV_V2, and on every direct-I/O handle, the kernel leaves this to us.
 Task<Status> RemovePrivileges(FuseRequest& request, KernelNodeId node, bool clears_set_id_bits) {
   Filesystem& filesystem = request.filesystem();
-  const InodeId inode = filesystem.GetNodeTable().GetInode(node);
+  const InodeId inode = filesystem.GetKernelInodeTable().GetInode(node);
   if (clears_set_id_bits) {
     const AttributeReply current = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
     const bool clears_group = co_await MustClearSetGroupId(request, current.attributes);
@@ -48,7 +48,8 @@ ChangePreparation MakeRangePreparation(FuseRequest& request, KernelNodeId node) 
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
   Filesystem& filesystem = request.filesystem();
-  if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
+  if (filesystem.GetKernelInodeTable().IsRetired(request.node()))
+    co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
   if ((flags & O_ACCMODE) != O_RDONLY)
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));

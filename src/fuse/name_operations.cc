@@ -17,7 +17,8 @@ namespace {
 void RemoveUncertainCheck(FuseRequest& request, KernelNodeId directory) {
   std::optional<PermissionCheck>& check = request.permission_check();
   if (!check) return;
-  const auto found = check->inodes.find(request.filesystem().GetNodeTable().GetInode(directory));
+  const auto found =
+      check->inodes.find(request.filesystem().GetKernelInodeTable().GetInode(directory));
   if (found == check->inodes.end()) return;
   const InodePermissions& known = found->second;
   if (request.context().names.permissions.MayHaveSeenOtherPermissions(
@@ -33,7 +34,7 @@ Task<> PrepareRepeatedCheck(FuseRequest& request, KernelNodeId directory) {
   if (!request.permission_check()) co_return;
   Filesystem& filesystem = request.filesystem();
   const auto reply =
-      co_await filesystem.GetAttributes(filesystem.GetNodeTable().GetInode(directory));
+      co_await filesystem.GetAttributes(filesystem.GetKernelInodeTable().GetInode(directory));
   if (!reply.ok() || request.IsAnswered()) co_return;
   request.context().names.permissions.MayHaveSeenOtherPermissions(directory, request.thread_id(),
                                                                   reply->attributes);
@@ -46,7 +47,7 @@ Task<Status> RecordCheckedEntry(FuseRequest& request, EntryKey key) {
   NameCoherence& names = request.context().names;
   const KernelNodeId node = names.links.FindCheckedNode(request.thread_id(), key);
   if (!node) co_return Status();
-  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  const KernelInodeTable& nodes = request.filesystem().GetKernelInodeTable();
   const bool is_sticky = (check->inodes[nodes.GetInode(key.parent)].mode & S_ISVTX) != 0;
   if (is_sticky && !names.permissions.state().MayHaveSeenOwner(node, check->uid, key.parent)) {
     check->unowned_inodes.push_back(nodes.GetInode(node));
@@ -77,7 +78,7 @@ Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::stri
 }
 
 Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId target) {
-  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  const KernelInodeTable& nodes = request.filesystem().GetKernelInodeTable();
   if (nodes.IsRetired(target)) co_return Status::FromErrno(ESTALE);
   RemoveUncertainCheck(request, request.node());
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, target));
@@ -116,9 +117,9 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   RemoveUncertainCheck(request, request.node());
   if (target != request.node()) RemoveUncertainCheck(request, target);
   const auto rename = [&](InodeId expected_orphan) {
-    return filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target),
-                             new_name, mode, request.GetInterrupt(),
-                             {expected_orphan, request.permission_check()});
+    return filesystem.Rename(request.inode(), name,
+                             filesystem.GetKernelInodeTable().GetInode(target), new_name, mode,
+                             request.GetInterrupt(), {expected_orphan, request.permission_check()});
   };
   const Status status = co_await request.name_reply().RenameEntry(keys[0], keys[1], mode,
                                                                   request.GetInterrupt(), rename);
@@ -181,7 +182,7 @@ Task<Status> HandleSyncDirectory(FuseRequest& request, int /*data_only*/, FuseFi
 void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
   const KernelNodeId id{node};
-  const bool is_last = context.filesystem.GetNodeTable().RemoveLookups(id, lookup_count);
+  const bool is_last = context.filesystem.GetKernelInodeTable().RemoveLookups(id, lookup_count);
   context.files.Forget(id, is_last);
   context.names.ForgetNode(id, is_last);
   fuse_reply_none(request);
@@ -192,7 +193,7 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
   const uint32_t uid = request.GetCaller().uid;
   if (uid == 0) co_return Status();
-  const InodeId inode = request.filesystem().GetNodeTable().GetInode(node);
+  const InodeId inode = request.filesystem().GetKernelInodeTable().GetInode(node);
   const auto permissions = co_await request.filesystem().GetKnownPermissions(inode);
   std::optional<PermissionCheck>& check = request.permission_check();
   if (!check) check = PermissionCheck{.uid = uid};

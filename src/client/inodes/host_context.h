@@ -8,8 +8,8 @@
 #include "client/inodes/inode_cache.h"
 #include "client/inodes/inode_locks.h"
 #include "client/inodes/lease_cache.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/kernel_name_cache.h"
-#include "client/kernel/node_table.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {
@@ -32,7 +32,7 @@ struct HostContext {
                         options.memory_bytes / kContentMemoryDivisor, options.chunking};
   LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
-  NodeTable nodes;
+  KernelInodeTable nodes;
   InodeLocks creation_locks;  // The directories that have an unanswered create request.
   KernelNameCache* kernel_names = nullptr;
   std::function<SyncMode()> get_sync_mode = [] { return SyncMode::kNone; };

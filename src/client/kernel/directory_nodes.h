@@ -25,11 +25,11 @@ class DirectoryNodes {
  public:
   using EntryKey = KernelGrants::EntryKey;
 
-  explicit DirectoryNodes(NodeTable& nodes) : nodes_(nodes) {}
+  explicit DirectoryNodes(KernelInodeTable& nodes) : nodes_(nodes) {}
 
   // True if the kernel may have the current node of `directory` under a parent other than `parent`.
   bool NeedsMove(InodeId directory, KernelNodeId parent) const;
-  // Like NodeTable::AddLookup, for a reply that gives `thread` the entry `key`.
+  // Like KernelInodeTable::AddLookup, for a reply that gives `thread` the entry `key`.
   KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now,
                          LookupPurpose purpose = LookupPurpose::kUnknown);
   // A thread's move has succeeded if its next request is on the moved node.
@@ -99,7 +99,7 @@ class DirectoryNodes {
   bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now,
                LookupPurpose purpose);
 
-  NodeTable& nodes_;
+  KernelInodeTable& nodes_;
   absl::flat_hash_map<KernelNodeId, Location> locations_;
   std::map<EntryKey, KernelNodeId> entries_;
   std::map<pid_t, Move> moves_;  // The last of each thread, which tries no other meanwhile.

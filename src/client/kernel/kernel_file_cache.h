@@ -2,7 +2,7 @@
 
 #include "async/task.h"
 #include "base/units.h"
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "protocol/inode.h"
 
 namespace hivefs {

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/pending_replies.h"
 #include "protocol/inode.h"
 

@@ -9,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/pending_replies.h"
 #include "protocol/inode.h"
 

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "client/inodes/filesystem_types.h"
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 
 namespace hivefs {
 

@@ -27,7 +27,7 @@ class FileCoherence final : public KernelFileCache {
   void RecordEmptyQueue() { backlog_time_ = kNoDeadline; }
   // The dispatcher calls this for each request, before its handler.
   void RecordRequest(const FileCall& call, uint32_t opcode);
-  // `is_last` is the result of NodeTable::RemoveLookups.
+  // `is_last` is the result of KernelInodeTable::RemoveLookups.
   void Forget(KernelNodeId id, bool is_last);
 
   DirectIoMode& direct_io_mode() { return direct_io_mode_; }
@@ -48,7 +48,7 @@ class FileCoherence final : public KernelFileCache {
   Filesystem& filesystem_;
   FuseDevice& device_;
   DirectIoMode direct_io_mode_;
-  KernelFileInodeTable inodes_{filesystem_.GetNodeTable()};
+  KernelFileInodeTable inodes_{filesystem_.GetKernelInodeTable()};
   FileUpdater updater_{filesystem_, device_};
   InodeLockHolders lock_holders_{inodes_, updater_};
   FileSizes sizes_{filesystem_, device_, inodes_, updater_, lock_holders_};

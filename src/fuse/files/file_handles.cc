@@ -137,7 +137,7 @@ Task<Result<bool>> FileHandles::AdmitOffset(FileCall call, FileRange range, int 
   }
   const KernelFileInodePointer node = inodes_.Find(call.node);
   const DirectCall direct_call{call.thread_id,
-                               filesystem_.GetNodeTable().GetInode(call.node),
+                               filesystem_.GetKernelInodeTable().GetInode(call.node),
                                range.begin,
                                range.end - range.begin,
                                is_write,

@@ -45,7 +45,7 @@ bool FileSizes::PrepareAttributeReply(KernelNodeId id, Attributes& attributes, b
   if (is_entry && inodes_.Add(id, attributes.size)) {
     // No change was recorded while the file had no node.
     const Result<FileState> state =
-        filesystem_.GetFileState(filesystem_.GetNodeTable().GetInode(id));
+        filesystem_.GetFileState(filesystem_.GetKernelInodeTable().GetInode(id));
     if (!state.ok() || state->size == attributes.size) return true;
     inodes_.Find(id)->file.RecordChange({}, state->size);
   }

@@ -9,7 +9,7 @@
 #include "async/notifier.h"
 #include "client/inodes/filesystem_types.h"
 #include "client/kernel/kernel_file.h"
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "fuse/own_calls/revocable_buffer.h"
 
 namespace hivefs {
@@ -172,7 +172,7 @@ using KernelFileInodePointer = std::shared_ptr<KernelFileInode>;
 // The state of each regular file that the kernel may have. Unused ones keep only a summary.
 class KernelFileInodeTable {
  public:
-  explicit KernelFileInodeTable(NodeTable& table) : table_(table) {}
+  explicit KernelFileInodeTable(KernelInodeTable& table) : table_(table) {}
 
   // For each entry of a reply. Returns true if the kernel cannot have `node` already.
   bool Add(KernelNodeId node, uint64_t size);
@@ -213,7 +213,7 @@ class KernelFileInodeTable {
   }
   void Deactivate(const KernelFileInode& node);
 
-  NodeTable& table_;
+  KernelInodeTable& table_;
   absl::flat_hash_map<KernelNodeId, KernelFile::Summary> summaries_;
   absl::flat_hash_map<KernelNodeId, std::weak_ptr<KernelFileInode>> active_nodes_;
   std::map<KernelNodeId, KernelFileInodePointer> open_inodes_;

@@ -59,7 +59,7 @@ class DirectoryMover {
   Filesystem& filesystem_;
   KernelChannel& kernel_;
   EntryCache& entries_;
-  NodeTable& nodes_ = filesystem_.GetNodeTable();
+  KernelInodeTable& nodes_ = filesystem_.GetKernelInodeTable();
   DirectoryNodes directories_{nodes_};
   std::set<KernelNodeId> detached_directories_;  // Each has a task of FollowReplacedDirectory.
   TaskScope tasks_;

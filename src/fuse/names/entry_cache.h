@@ -28,7 +28,7 @@ class EntryCache {
   };
 
   // `on_timer` runs periodically while any grant is unconfirmed or unexpired.
-  EntryCache(KernelChannel& kernel, const NodeTable& nodes, std::function<void()> on_timer)
+  EntryCache(KernelChannel& kernel, const KernelInodeTable& nodes, std::function<void()> on_timer)
       : kernel_(kernel), nodes_(nodes), on_timer_(std::move(on_timer)) {}
 
   // These return the timeout for the reply to `thread`, which is 0 if a revocation has overtaken
@@ -84,7 +84,7 @@ class EntryCache {
   Task<> SendNotifications(KernelNodeId directory);
 
   KernelChannel& kernel_;
-  const NodeTable& nodes_;
+  const KernelInodeTable& nodes_;
   const std::function<void()> on_timer_;
   KernelGrants grants_;
   std::map<KernelNodeId, NotificationQueue> queues_;

@@ -22,7 +22,8 @@ struct RequestHeader {
 // this directory. After Stop, its methods start neither.
 class KernelChannel {
  public:
-  KernelChannel(FuseDevice& device, const NodeTable& nodes) : device_(device), nodes_(nodes) {}
+  KernelChannel(FuseDevice& device, const KernelInodeTable& nodes)
+      : device_(device), nodes_(nodes) {}
 
   void Stop() { is_stopped_ = true; }
   bool is_stopped() const { return is_stopped_; }
@@ -43,7 +44,7 @@ class KernelChannel {
 
  private:
   FuseDevice& device_;
-  const NodeTable& nodes_;
+  const KernelInodeTable& nodes_;
   bool is_stopped_ = false;
 };
 

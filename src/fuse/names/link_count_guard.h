@@ -53,7 +53,7 @@ class LinkCountGuard {
   EntryCache& entries_;
   DirectoryMover& moves_;
   PermissionInstaller& permissions_;
-  const NodeTable& nodes_ = filesystem_.GetNodeTable();
+  const KernelInodeTable& nodes_ = filesystem_.GetKernelInodeTable();
   KernelLinks state_;
   std::multiset<KernelNodeId> raising_nodes_;  // The arguments of RaiseLinkCount.
   Notifier raise_finished_;

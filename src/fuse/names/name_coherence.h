@@ -39,7 +39,7 @@ class NameCoherence final : public KernelNameCache {
   Task<> PollOpenNodes(std::function<std::vector<KernelNodeId>()> list_open_files);
 
   Filesystem& filesystem;
-  NodeTable& nodes = filesystem.GetNodeTable();
+  KernelInodeTable& nodes = filesystem.GetKernelInodeTable();
   CreateRetryHandler create_retries{filesystem};
   KernelChannel kernel;
   EntryCache entries{kernel, nodes, [this] { permissions.state().RemoveAppliedChanges(); }};

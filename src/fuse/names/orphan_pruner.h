@@ -48,7 +48,7 @@ class OrphanPruner {
   const KernelPermissions& permissions_;
   KernelLinks& links_;
   ReservedDirectory& reserved_directory_;
-  const NodeTable& nodes_ = filesystem_.GetNodeTable();
+  const KernelInodeTable& nodes_ = filesystem_.GetKernelInodeTable();
   const std::multiset<KernelNodeId>& open_directories_;
   const std::function<bool(KernelNodeId)> is_open_file_;
   std::set<KernelNodeId> visited_directories_;  // The arguments of RemoveSubdirectories.

@@ -55,7 +55,7 @@ class PathWalkGuard {
   KernelChannel& kernel_;
   EntryCache& entries_;
   DirectoryMover& moves_;
-  const NodeTable& nodes_ = filesystem_.GetNodeTable();
+  const KernelInodeTable& nodes_ = filesystem_.GetKernelInodeTable();
   const std::function<size_t(KernelNodeId)> count_requests_;
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // The callers of WaitUntilUnusable.

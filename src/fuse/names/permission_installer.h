@@ -58,7 +58,7 @@ class PermissionInstaller {
   KernelChannel& kernel_;
   EntryCache& entries_;
   DirectoryMover& moves_;
-  const NodeTable& nodes_ = filesystem_.GetNodeTable();
+  const KernelInodeTable& nodes_ = filesystem_.GetKernelInodeTable();
   const FileReload reload_file_;
   KernelPermissions state_;
   absl::flat_hash_map<KernelNodeId, std::optional<AclValues>> kernel_acls_;

@@ -30,8 +30,8 @@ std::vector<FuseNotification> ReservedDirectory::TakeEntries(KernelNodeId node) 
   std::vector<FuseNotification> notifications;
   if (const auto names = names_.extract(node)) {
     for (const std::string& name : names.mapped()) {
-      notifications.push_back(
-          EncodeEntryInvalidation(NodeTable::kReservedNode.value, name, /*expires_only=*/false));
+      notifications.push_back(EncodeEntryInvalidation(KernelInodeTable::kReservedNode.value, name,
+                                                      /*expires_only=*/false));
     }
   }
   return notifications;
@@ -39,7 +39,7 @@ std::vector<FuseNotification> ReservedDirectory::TakeEntries(KernelNodeId node) 
 
 void ReservedDirectory::ForgetNode(KernelNodeId node) {
   names_.erase(node);
-  if (node != NodeTable::kReservedNode) return;
+  if (node != KernelInodeTable::kReservedNode) return;
   is_cached_ = false;
   entries_.RevokeAttributes(kRootNode);
 }

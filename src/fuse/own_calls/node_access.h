@@ -10,16 +10,16 @@
 
 #include "async/future.h"
 #include "base/units.h"
+#include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/kernel_pages.h"
-#include "client/kernel/node_table.h"
 #include "fuse/own_calls/revocable_buffer.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
 
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
-// looks its node up in the directory NodeTable::kReservedNode, under the result of FormatNodeName.
-// Any of them may fail; this class itself reaches no node. Methods do not block.
+// looks its node up in the directory KernelInodeTable::kReservedNode, under the result of
+// FormatNodeName. Any of them may fail; this class itself reaches no node. Methods do not block.
 class NodeAccess {
  public:
   // The REMOVEXATTR request of LockNode has this name.
@@ -44,7 +44,7 @@ class NodeAccess {
     uint32_t block_size = 0;
   };
 
-  // The name of NodeTable::kReservedNode in the root. It is too long for any other entry.
+  // The name of KernelInodeTable::kReservedNode in the root. It is too long for any other entry.
   static const std::string& GetDirectoryName() {
     static const std::string name(256, '.');
     return name;

@@ -12,7 +12,7 @@ AttributeReply GetDirectoryAttributes(FuseRequest& request) {
   const Caller caller = request.GetCaller();
   Attributes attributes{.mode = S_IFDIR | S_IXUSR, .uid = caller.uid, .gid = caller.gid};
   attributes.link_count = 2;
-  return {InodeId{NodeTable::kReservedNode.value}, attributes};
+  return {InodeId{KernelInodeTable::kReservedNode.value}, attributes};
 }
 
 }  // namespace
@@ -24,19 +24,20 @@ bool IsOwnRequest(const FuseRequest& request) {
 bool IsOwnLookup(const FuseRequest& request, const std::string& name) {
   const bool names_directory =
       request.inode() == kRootInode && name == NodeAccess::GetDirectoryName();
-  return (names_directory || request.node() == NodeTable::kReservedNode) && IsOwnRequest(request);
+  return (names_directory || request.node() == KernelInodeTable::kReservedNode) &&
+         IsOwnRequest(request);
 }
 
 // No entry may be cached, so each call causes a lookup, and other processes cannot use the names.
 Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
-  if (request.node() != NodeTable::kReservedNode) {
+  if (request.node() != KernelInodeTable::kReservedNode) {
     co_return request.ReplyEntry(EntryReply{GetDirectoryAttributes(request)});
   }
   const std::string entry_name = name;
   const bool lowers_size = std::erase(name, NodeAccess::kLoweringMark) > 0;
   KernelNodeId node;
   if (!absl::SimpleAtoi(name, &node.value)) co_return Status::FromErrno(ENOENT);
-  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  const KernelInodeTable& nodes = request.filesystem().GetKernelInodeTable();
   const InodeId inode = nodes.GetInode(node);
   Attributes attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(inode));
   if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
@@ -46,7 +47,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
       attributes.size = *size;
       request.name_reply().PrepareOwnEntry(node, attributes);
       const fuse_entry_param entry{
-          .ino = request.filesystem().GetNodeTable().AddLookup(inode).value,
+          .ino = request.filesystem().GetKernelInodeTable().AddLookup(inode).value,
           .attr = ConvertToStat({inode, attributes})};
       request.SendReply(fuse_reply_entry, &entry);
       co_return Status();
@@ -56,7 +57,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
 }
 
 Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
-  if (request.node() == NodeTable::kReservedNode) {
+  if (request.node() == KernelInodeTable::kReservedNode) {
     co_return request.ReplyAttributes(GetDirectoryAttributes(request));
   }
   FileCoherence& files = request.context().files;

@@ -51,7 +51,7 @@ FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId 
     : context_(context),
       request_(request),
       node_(node),
-      inode_(context.filesystem.GetNodeTable().GetInode(node)),
+      inode_(context.filesystem.GetKernelInodeTable().GetInode(node)),
       extras_(std::move(extras)),
       thread_id_(fuse_req_ctx(request)->pid) {
   const fuse_ctx& process = *fuse_req_ctx(request);

@@ -57,7 +57,7 @@ struct UnreachableDevice final : EvictingDevice {
 Task<Result<KernelNodeId>> AddDirectHandle(SimulatedMount& mount, FileCoherence& files,
                                            FileHandleId handle) {
   AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
-  const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
+  const KernelNodeId node = mount.filesystem().GetKernelInodeTable().AddLookup(target.inode);
   files.sizes().PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
   OpenReply reply{.handle = handle, .direct_io = true};
   HIVEFS_CO_TRY(co_await files.handles().AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));

@@ -16,7 +16,7 @@ class DirectoryNodesTest : public testing::Test {
     return directories_.AddLookup(kThread, {inode}, {parent, std::to_string(inode)}, {});
   }
 
-  NodeTable nodes_;
+  KernelInodeTable nodes_;
   DirectoryNodes directories_{nodes_};
 };
 

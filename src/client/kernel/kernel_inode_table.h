@@ -11,7 +11,7 @@ using KernelNodeId = Id<struct KernelNodeIdTag>;
 
 // The nodes that the kernel may have. An inode's node id is its inode number, unless that node is
 // retired. Replies never name a retired node, so a new lookup replaces the kernel's entry for it.
-class NodeTable {
+class KernelInodeTable {
  public:
   // No inode number and no id from this table has this value.
   static constexpr KernelNodeId kReservedNode{uint64_t{1} << 63};

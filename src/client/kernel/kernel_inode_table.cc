@@ -1,4 +1,4 @@
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 
 #include <algorithm>
 
@@ -6,21 +6,21 @@
 
 namespace hivefs {
 
-InodeId NodeTable::GetInode(KernelNodeId node) const {
+InodeId KernelInodeTable::GetInode(KernelNodeId node) const {
   const auto found = node > kReservedNode ? nodes_.find(node) : nodes_.end();
   return found == nodes_.end() ? InodeId{node.value} : found->second.inode;
 }
 
-KernelNodeId NodeTable::GetCurrentNode(InodeId inode) const {
+KernelNodeId KernelInodeTable::GetCurrentNode(InodeId inode) const {
   const auto found = replacements_.find(inode);
   return found == replacements_.end() ? KernelNodeId{inode.value} : found->second.current;
 }
 
-bool NodeTable::IsKnown(InodeId inode) const {
+bool KernelInodeTable::IsKnown(InodeId inode) const {
   return replacements_.contains(inode) || nodes_.contains(KernelNodeId{inode.value});
 }
 
-KernelNodeId NodeTable::AddLookup(InodeId inode) {
+KernelNodeId KernelInodeTable::AddLookup(InodeId inode) {
   const KernelNodeId node = GetCurrentNode(inode);
   const auto [entry, is_new] = nodes_.try_emplace(node, Node{inode});
   ++entry->second.lookup_count;
@@ -28,7 +28,7 @@ KernelNodeId NodeTable::AddLookup(InodeId inode) {
   return node;
 }
 
-KernelNodeId NodeTable::AddRetiredLookup(InodeId inode, KernelNodeId node) {
+KernelNodeId KernelInodeTable::AddRetiredLookup(InodeId inode, KernelNodeId node) {
   HIVEFS_CHECK(IsKnown(inode));
   if (!node) {
     node.value = ++last_replacement_.value;
@@ -38,7 +38,7 @@ KernelNodeId NodeTable::AddRetiredLookup(InodeId inode, KernelNodeId node) {
   return node;
 }
 
-bool NodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
+bool KernelInodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return false;
   uint64_t& lookup_count = found->second.lookup_count;
@@ -52,7 +52,7 @@ bool NodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
   return true;
 }
 
-void NodeTable::Retire(InodeId inode) {
+void KernelInodeTable::Retire(InodeId inode) {
   if (!nodes_.contains(GetCurrentNode(inode))) return;
   ++last_replacement_.value;
   replacements_[inode].current = last_replacement_;

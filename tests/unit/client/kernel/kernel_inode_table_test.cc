@@ -1,4 +1,4 @@
-#include "client/kernel/node_table.h"
+#include "client/kernel/kernel_inode_table.h"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@ namespace {
 
 constexpr InodeId kInode{7};
 
-TEST(NodeTableTest, KeepsANodeUntilAllItsLookupsAreForgotten) {
-  NodeTable table;
+TEST(KernelInodeTableTest, KeepsANodeUntilAllItsLookupsAreForgotten) {
+  KernelInodeTable table;
   const KernelNodeId node = table.AddLookup(kInode);
   EXPECT_EQ(table.AddLookup(kInode), node);
   EXPECT_FALSE(table.RemoveLookups(node, 1));
@@ -17,8 +17,8 @@ TEST(NodeTableTest, KeepsANodeUntilAllItsLookupsAreForgotten) {
   EXPECT_FALSE(table.IsKnown(kInode));
 }
 
-TEST(NodeTableTest, NamesNoRetiredNodeThatTheKernelStillHas) {
-  NodeTable table;
+TEST(KernelInodeTableTest, NamesNoRetiredNodeThatTheKernelStillHas) {
+  KernelInodeTable table;
   const KernelNodeId retired = table.AddLookup(kInode);
   table.Retire(kInode);
   const KernelNodeId replacement = table.AddLookup(kInode);
