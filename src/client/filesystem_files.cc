@@ -9,7 +9,7 @@ namespace hivefs {
 Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags,
                                          TruncationQuery will_truncate) {
   if ((flags & O_ACCMODE) == O_RDONLY) {
-    PrefetchSiblingFiles(host_->context, inode);
+    PrefetchSiblingFiles(host_->context.inodes, host_->context.contents, inode);
     host_->tree_prefetcher.RecordOpen(inode);
   }
   return BeginOperation().handles.Open(std::move(caller), inode, flags,

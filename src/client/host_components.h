@@ -15,8 +15,8 @@ namespace hivefs {
 struct HostComponents {
   HostContext context;
   MetadataReader reader{context};
-  TreePrefetcher tree_prefetcher{context, reader};
-  RequestExecutor executor{context};
+  TreePrefetcher tree_prefetcher{context.inodes, context.contents, reader};
+  RequestExecutor executor{*context.router, *context.pipeline, context.leases, context.inodes};
   OwnershipManager ownership{context, executor};
   NameChangeContext names{context, reader, executor, ownership};
   InodeCreator creator{names};
@@ -25,7 +25,7 @@ struct HostComponents {
   HandleTable handles{context, reader, ownership, attributes};
   FileIo io{context, ownership};
   LockManager locks{context, reader, executor};
-  SpaceReporter space{context};
+  SpaceReporter space{*context.router};
   HostCallbackService callbacks{context, executor, ownership};
   JournalSupervisor supervisor{context.environment, *context.router, *context.pipeline,
                                context.options.memory_bytes / kPipelineMemoryDivisor,

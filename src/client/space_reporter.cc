@@ -23,7 +23,7 @@ Task<Result<FilesystemSpace>> SpaceReporter::GetSpace() {
   if (!HasFigures() && !refusal_.ok()) co_return refusal_;
   // A new shard map can name only nodes whose space is unknown.
   if (!HasFigures()) co_return co_await GetSpace();
-  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   const StorageSpace pool_space = ComputePoolSpace(*map, node_spaces_);
   FilesystemSpace space{pool_space.capacity_bytes, pool_space.available_bytes};
   for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
@@ -31,7 +31,7 @@ Task<Result<FilesystemSpace>> SpaceReporter::GetSpace() {
 }
 
 bool SpaceReporter::HasFigures() const {
-  return ComputePoolSpace(*host_.router->GetShardMap(), node_spaces_).capacity_bytes > 0;
+  return ComputePoolSpace(*router_.GetShardMap(), node_spaces_).capacity_bytes > 0;
 }
 
 Task<> SpaceReporter::RefreshFigures() {
@@ -46,7 +46,7 @@ Task<> SpaceReporter::RefreshFigures() {
 }
 
 Task<> SpaceReporter::QueryPool() {
-  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   std::vector<Task<>> queries;
   queries.reserve(map->nodes.size() + map->metadata_shards.size());
   for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node));
@@ -59,12 +59,12 @@ Task<> SpaceReporter::QueryPool() {
 
 Task<> SpaceReporter::QueryNode(NodeInfo node) {
   const auto reply =
-      co_await host_.endpoint->Call(node.address, {}, GetChunkNodeStatisticsRequest{});
+      co_await router_.GetEndpoint().Call(node.address, {}, GetChunkNodeStatisticsRequest{});
   if (reply.ok()) node_spaces_[node.id] = {reply->capacity_bytes, reply->available_bytes};
 }
 
 Task<> SpaceReporter::QueryShard(ShardId shard) {
-  const auto reply = co_await host_.router->Call(shard, GetMetadataStatisticsRequest{});
+  const auto reply = co_await router_.Call(shard, GetMetadataStatisticsRequest{});
   if (reply.ok()) inode_counts_[shard] = reply->inode_count;
   if (IsConnectionRefusal(reply.status())) refusal_ = reply.status();
 }

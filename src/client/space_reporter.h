@@ -2,15 +2,16 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
-#include "client/inodes/host_context.h"
+#include "client/inodes/filesystem_types.h"
 #include "protocol/pool_space.h"
+#include "rpc/shard_router.h"
 
 namespace hivefs {
 
 // Answers statfs from the nodes' statistics, in bytes of one replica.
 class SpaceReporter {
  public:
-  explicit SpaceReporter(HostContext& host) : host_(host) {}
+  explicit SpaceReporter(ShardRouter& router) : router_(router) {}
 
   // Returns within a second, with the last known figures of the nodes that do not answer.
   // While it knows none, it waits for the hive, unless the hive refuses this host's connections.
@@ -24,7 +25,7 @@ class SpaceReporter {
   Task<> QueryNode(NodeInfo node);
   Task<> QueryShard(ShardId shard);
 
-  HostContext& host_;
+  ShardRouter& router_;
   std::map<NodeId, StorageSpace> node_spaces_;
   std::map<ShardId, uint64_t> inode_counts_;
   TimePoint expiry_;

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "client/content/content_store.h"
 #include "client/inodes/filesystem_types.h"
 #include "client/inodes/inode_cache.h"
 #include "client/inodes/inode_locks.h"
 #include "client/inodes/lease_cache.h"
+#include "client/inodes/lost_change_tracker.h"
 #include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/kernel_name_cache.h"
 #include "client/push/record_pipeline.h"
@@ -32,16 +32,13 @@ struct HostContext {
                         options.memory_bytes / kContentMemoryDivisor, options.chunking};
   LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
+  LostChangeTracker lost_changes{*router, *pipeline, inodes};
   KernelInodeTable nodes;
   InodeLocks creation_locks;  // The directories that have an unanswered create request.
   KernelNameCache* kernel_names = nullptr;
   std::function<SyncMode()> get_sync_mode = [] { return SyncMode::kNone; };
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
   TimePoint last_drain_time;      // The start of the last drain of all inodes.
-  // See ApplyOwnershipLoss. Their first rename or link fails even after an acknowledgement, which
-  // may have come too early.
-  std::set<InodeId> inodes_with_unreported_loss;
-  std::set<InodeId> inodes_with_unmarked_ancestors;  // Those may be missing from the set above.
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;
@@ -54,14 +51,7 @@ struct HostContext {
   // These complete once the earlier changes of one inode, or of all, are committed.
   Task<Status> DrainInode(HostInodePointer inode) const;
   Task<Status> DrainAll();
-  // Fails with EIO if changes of `inode` will never commit.
-  Status CheckNoLostChanges(InodeId inode) const;
-  // The same once a salvage in progress has ended, for a change that is about to be a request.
-  Task<Status> CheckNoLostChangesAfterSalvage(InodeId inode) const;
-  // CheckNoLostChanges for a rename or a link. For a directory, it covers all inodes below it.
-  Task<Status> ReportLostChanges(HostInodePointer inode);
-  void ForgetLostChanges(InodeId inode);
-  // DrainInode and ReportLostChanges, before a rename or a link.
+  // Calls DrainInode and LostChangeTracker::ReportLoss, before a rename or a link.
   Task<Status> DrainForNewName(HostInodePointer inode);
 };
 

@@ -5,17 +5,6 @@
 namespace hivefs {
 namespace {
 
-// The rename of any ancestor may be the one that publishes the inode. The cache may lack some.
-void RecordLostChanges(HostContext& host, InodeId id) {
-  host.inodes_with_unmarked_ancestors.insert(id);
-  std::set<InodeId> ids;
-  while (ids.insert(id).second) {
-    if (const HostInodePointer inode = host.inodes.Find(id)) id = inode->state.parent;
-  }
-  host.pipeline->journal().RecordLostChanges(ids);
-  host.inodes_with_unreported_loss.merge(ids);
-}
-
 // All mappings of a node share its pages, and the kernel writes those back through any writable
 // handle. So a stale mapping must not share its node with later handles.
 void IsolateStaleMappings(HostContext& host, HostInode& inode) {
@@ -35,8 +24,8 @@ void IsolateDiscardedVersion(HostContext& host, HostInode& inode) {
 
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss) {
   // The records may be those of an earlier mount, whose inodes this one does not own.
-  for (const InodeId id : loss.inodes) RecordLostChanges(host, id);
-  for (const InodeId id : loss.parents) RecordLostChanges(host, id);
+  for (const InodeId id : loss.inodes) host.lost_changes.RecordLoss(id);
+  for (const InodeId id : loss.parents) host.lost_changes.RecordLoss(id);
   for (const HostInodePointer& inode : ownership.ListOwnedInodes()) {
     if (loss.parents.contains(inode->id())) {
       ownership.StartRelease(inode, ReleaseReason::kRemoteRead);
@@ -46,7 +35,7 @@ void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const Ow
       ownership.AbandonOwnership(inode);
       if (loses_changes) {
         spdlog::warn("inode {} has lost uncommitted changes", inode->id());
-        RecordLostChanges(host, inode->id());
+        host.lost_changes.RecordLoss(inode->id());
         IsolateDiscardedVersion(host, *inode);
       } else {
         IsolateStaleMappings(host, *inode);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/inodes/busy_retry.h"
+#include "client/inodes/host_context.h"
 #include "client/inodes/request_executor.h"
 
 namespace hivefs {

@@ -34,16 +34,16 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
                                                     std::vector<InodeId> locked_inodes,
                                                     InterruptFlag interrupt,
                                                     NameConditions conditions) {
-  const ShardId shard = host_.GetShardOf(subject);
-  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
-  const uint64_t start_tick = host_.leases.TakeTick();
+  const ShardId shard = router_.GetShardMap()->GetMetadataShard(subject).id;
+  HIVEFS_CO_TRY(co_await pipeline_.WaitUntilRegistered(shard));
+  const uint64_t start_tick = leases_.TakeTick();
   const uint64_t id = ++last_request_id_;
   std::set<uint64_t>& unanswered = unanswered_ids_[shard];
   unanswered.insert(id);
   if (MayGrantOwnership(operation)) granting_ids_.insert(id);
 
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
-  const ExecuteRequest request{host_.mount,
+  const ExecuteRequest request{pipeline_.GetMountId(),
                                id,
                                *unanswered.begin(),
                                std::move(operation),
@@ -51,17 +51,17 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
                                conditions.expected_orphan,
                                std::move(conditions.permission_check),
                                std::move(conditions.observed_change_times)};
-  Result<ExecuteReply> reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
+  Result<ExecuteReply> reply = co_await router_.Call(shard, request, kNoDeadline, interrupt);
   // The mount outlives a refusal. An attempt before it may have been executed, and an unlock must
   // be.
   while (IsConnectionRefusal(reply.status())) {
     refusal_ = reply.status();
     co_await SleepFor(kRefusalRetryDelay);
-    reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
+    reply = co_await router_.Call(shard, request, kNoDeadline, interrupt);
     refusal_ = {};
   }
   unanswered.erase(id);
-  if (const Status status = host_.pipeline->CheckReply(request.mount, reply.status()); !status.ok())
+  if (const Status status = pipeline_.CheckReply(request.mount, reply.status()); !status.ok())
     reply = status;
   if (granting_ids_.erase(id) > 0) answered_.NotifyAll();
   if (reply.ok() && !std::holds_alternative<SetLockOperation>(request.operation)) {
@@ -80,15 +80,15 @@ void RequestExecutor::AdoptReply(const ExecuteRequest& request, const ExecuteRep
   for (const Inode& state : reply.inodes) {
     const bool is_parent = ChangesEntriesOf(operation, state.id);
     if (is_parent) {
-      host_.leases.MarkChanged(state.cache_group);
+      leases_.MarkChanged(state.cache_group);
     } else {
-      host_.leases.MarkInodeChanged(state);
+      leases_.MarkInodeChanged(state);
     }
-    const HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
+    const HostInodePointer inode = inodes_.FindOrInsert(state.id);
     // This ownership began after the change, so its state has the change, and maybe later records.
     if (inode->IsOwned() && std::ranges::count(request.locked_inodes, state.id) == 0) continue;
     const uint32_t link_count = inode->state.attributes.link_count;
-    host_.inodes.AdoptOwnChange(state, start_tick, is_parent);
+    inodes_.AdoptOwnChange(state, start_tick, is_parent);
     // The removal of a file may have overtaken the records of new subdirectories.
     const auto* unlink = std::get_if<UnlinkOperation>(&operation);
     if (is_parent && inode->IsOwned() && unlink != nullptr && !unlink->is_directory) {
@@ -97,7 +97,7 @@ void RequestExecutor::AdoptReply(const ExecuteRequest& request, const ExecuteRep
   }
   // The reply omits an inode that the hive has already removed.
   for (const InodeId id : {reply.target, reply.replaced}) {
-    const HostInodePointer inode = host_.inodes.Find(id);
+    const HostInodePointer inode = inodes_.Find(id);
     if (inode && std::ranges::count(reply.inodes, id, &Inode::id) == 0) inode->DropInterests();
   }
 }

@@ -3,14 +3,19 @@
 #include <map>
 #include <set>
 
-#include "client/inodes/host_context.h"
+#include "client/inodes/filesystem_types.h"
+#include "client/inodes/inode_cache.h"
+#include "client/inodes/lease_cache.h"
+#include "client/push/record_pipeline.h"
 
 namespace hivefs {
 
 // Runs operations in the hive exactly once, and merges their results into the host's inodes.
 class RequestExecutor {
  public:
-  explicit RequestExecutor(HostContext& host) : host_(host) {}
+  RequestExecutor(ShardRouter& router, RecordPipeline& pipeline, LeaseCache& leases,
+                  InodeCache& inodes)
+      : router_(router), pipeline_(pipeline), leases_(leases), inodes_(inodes) {}
 
   // Sends `operation` to the shard of `subject`. The caller has drained the records that it depends
   // on, and updates the cached entries. An operation that applications can observe needs
@@ -30,7 +35,10 @@ class RequestExecutor {
  private:
   void AdoptReply(const ExecuteRequest& request, const ExecuteReply& reply, uint64_t start_tick);
 
-  HostContext& host_;
+  ShardRouter& router_;
+  RecordPipeline& pipeline_;
+  LeaseCache& leases_;
+  InodeCache& inodes_;
   uint64_t last_request_id_ = 0;
   std::map<ShardId, std::set<uint64_t>> unanswered_ids_;
   std::set<uint64_t> granting_ids_;

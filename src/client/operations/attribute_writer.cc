@@ -25,7 +25,7 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   BusyRetry retry(host_.options.write_wait, interrupt);
   while (true) {
     if (DependsOnEarlierChanges(operation, *inode))
-      HIVEFS_CO_TRY(host_.CheckNoLostChanges(inode->id()));
+      HIVEFS_CO_TRY(host_.lost_changes.CheckNoLoss(inode->id()));
     const Result<bool> is_applied = co_await start_attempt();
     if (!is_applied.ok()) {
       HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));
@@ -35,10 +35,11 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   }
   if (operation.size != 0U) co_return Status();
   // A crash must not undo the truncation of a reverted file once its mark is gone.
-  if (const auto content = inode->content; content && !host_.CheckNoLostChanges(inode->id()).ok()) {
+  if (const auto content = inode->content;
+      content && !host_.lost_changes.CheckNoLoss(inode->id()).ok()) {
     HIVEFS_CO_TRY(co_await content->Sync());
   }
-  host_.ForgetLostChanges(inode->id());
+  host_.lost_changes.ForgetLoss(inode->id());
   co_return Status();
 }
 
@@ -105,7 +106,7 @@ Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
   // An earlier mount may have left changes.
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
   if (DependsOnEarlierChanges(operation, *inode)) {
-    HIVEFS_CO_TRY(co_await host_.CheckNoLostChangesAfterSalvage(inode->id()));
+    HIVEFS_CO_TRY(co_await host_.lost_changes.CheckNoLossAfterSalvage(inode->id()));
   }
   HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AssignTime(std::move(operation), *inode),
                                            {}, interrupt));

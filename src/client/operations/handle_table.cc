@@ -69,7 +69,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   // A later loss makes the handle stale.
   if (file->is_writable && (flags & O_TRUNC) == 0) {
     HIVEFS_CO_TRY(host_.CheckWritable());
-    const Status loss = co_await host_.CheckNoLostChangesAfterSalvage(inode->id());
+    const Status loss = co_await host_.lost_changes.CheckNoLossAfterSalvage(inode->id());
     if (!loss.ok()) {
       if (!co_await IsTruncating(flags, will_truncate)) co_return loss;
     }

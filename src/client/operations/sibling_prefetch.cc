@@ -13,17 +13,18 @@ bool WasOpened(const HostInode& inode) { return inode.last_open_time != TimePoin
 
 }  // namespace
 
-void PrefetchSiblingFiles(HostContext& host, InodeId opened) {
-  const HostInodePointer inode = host.inodes.Find(opened);
+void PrefetchSiblingFiles(InodeCache& inodes, ContentStore& contents, InodeId opened) {
+  const HostInodePointer inode = inodes.Find(opened);
   if (!inode || WasOpened(*inode)) return;
-  const HostInodePointer parent = host.inodes.Find(inode->state.parent);
+  const HostInodePointer parent = inodes.Find(inode->state.parent);
   if (!parent || !parent->directory) return;
   HostDirectory& directory = *parent->directory;
   if (++directory.first_open_count >= kMinOpenCount)
-    PrefetchSmallFiles(host, directory, kMaxBytesPerOpen);
+    PrefetchSmallFiles(inodes, contents, directory, kMaxBytesPerOpen);
 }
 
-void PrefetchSmallFiles(HostContext& host, HostDirectory& directory, uint64_t max_bytes) {
+void PrefetchSmallFiles(InodeCache& inodes, ContentStore& contents, HostDirectory& directory,
+                        uint64_t max_bytes) {
   const auto entries = directory.entries.List(directory.content_prefetch_cookie, kMaxFilesPerOpen);
   if (!entries) return;
 
@@ -32,7 +33,7 @@ void PrefetchSmallFiles(HostContext& host, HostDirectory& directory, uint64_t ma
   for (const DirectoryEntry& entry : *entries) {
     if (byte_count >= max_bytes) break;
     directory.content_prefetch_cookie = entry.cookie;
-    const HostInodePointer sibling = host.inodes.Find(entry.inode);
+    const HostInodePointer sibling = inodes.Find(entry.inode);
     if (!sibling || WasOpened(*sibling) ||
         sibling->state.attributes.size > kMaxPrefetchedFileSize) {
       continue;
@@ -42,7 +43,7 @@ void PrefetchSmallFiles(HostContext& host, HostDirectory& directory, uint64_t ma
       byte_count += extent.chunk_size;
     }
   }
-  host.contents.PrefetchExtents(extents);
+  contents.PrefetchExtents(extents);
 }
 
 }  // namespace hivefs

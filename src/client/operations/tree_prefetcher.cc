@@ -24,8 +24,8 @@ void TreePrefetcher::RecordListing(const HostInodePointer& directory) {
 }
 
 void TreePrefetcher::RecordOpen(InodeId file) {
-  const HostInodePointer inode = host_.inodes.Find(file);
-  const HostInodePointer parent = inode ? host_.inodes.Find(inode->state.parent) : nullptr;
+  const HostInodePointer inode = inodes_.Find(file);
+  const HostInodePointer parent = inode ? inodes_.Find(inode->state.parent) : nullptr;
   if (parent && parent->directory && !std::exchange(parent->directory->was_file_opened, true)) {
     RecordVisit(parent, /*reads_files=*/true);
   }
@@ -36,7 +36,7 @@ void TreePrefetcher::RecordVisit(const HostInodePointer& directory, bool reads_f
   if (std::exchange(last_visit_time_, GetTime()) + kMaxRunGap < GetTime()) run_length_ = 0;
   if (++run_length_ < kMinRunLength) return;
   PrefetchSubdirectories(directory, kChildCount, reads_files);
-  const HostInodePointer parent = host_.inodes.Find(directory->state.parent);
+  const HostInodePointer parent = inodes_.Find(directory->state.parent);
   // A walk does not leave the directory in which it began.
   if (parent && parent->directory &&
       (reads_files || parent->directory->listing_time != TimePoint{})) {
@@ -63,7 +63,8 @@ Task<> TreePrefetcher::PrefetchDirectory(HostInodePointer directory, size_t subd
                                          bool reads_files) {
   co_await YieldToLoop();  // The walk's own request is answered first.
   co_await reader_.PrefetchFirstPage(directory, kMaxEntryCount);
-  if (reads_files) PrefetchSmallFiles(host_, *directory->directory, kMaxBytesPerDirectory);
+  if (reads_files)
+    PrefetchSmallFiles(inodes_, contents_, *directory->directory, kMaxBytesPerDirectory);
   if (subdirectory_count > 0) PrefetchSubdirectories(directory, subdirectory_count, reads_files);
 }
 

@@ -8,7 +8,8 @@ namespace hivefs {
 // (journal/146-tree-walks.md).
 class TreePrefetcher {
  public:
-  TreePrefetcher(HostContext& host, MetadataReader& reader) : host_(host), reader_(reader) {}
+  TreePrefetcher(InodeCache& inodes, ContentStore& contents, MetadataReader& reader)
+      : inodes_(inodes), contents_(contents), reader_(reader) {}
 
   // Follows the first page of a listing.
   void RecordListing(const HostInodePointer& directory);
@@ -20,7 +21,8 @@ class TreePrefetcher {
   void PrefetchSubdirectories(const HostInodePointer& parent, size_t max_count, bool reads_files);
   Task<> PrefetchDirectory(HostInodePointer directory, size_t subdirectory_count, bool reads_files);
 
-  HostContext& host_;
+  InodeCache& inodes_;
+  ContentStore& contents_;
   MetadataReader& reader_;
   size_t run_length_ = 0;  // The first visits of directories that have closely followed each other.
   TimePoint last_visit_time_;

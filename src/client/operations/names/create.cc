@@ -42,7 +42,7 @@ Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& chang
   if (!is_journaled) co_return HostInodePointer();
   const HostInodePointer inode =
       context_.ownership.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
-  host_.ForgetLostChanges(inode->id());  // RevertedInodes can contain unused ids.
+  host_.lost_changes.ForgetLoss(inode->id());  // RevertedInodes can contain unused ids.
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
   inode->last_name_sequence = parent->last_name_sequence;
   if (!is_opening || host_.get_sync_mode() != SyncMode::kNone) {
@@ -64,7 +64,7 @@ Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
     co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
   }
   const HostInodePointer inode = context_.ownership.BeginOwnership(*state);
-  host_.ForgetLostChanges(inode->id());
+  host_.lost_changes.ForgetLoss(inode->id());
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
   const OwnedName name{operation.parent, operation.name};
   if (!inode->directory && !parent->IsOwned()) {

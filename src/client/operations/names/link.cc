@@ -13,7 +13,7 @@ Task<Result<HostInodePointer>> LinkInode(NameChangeContext& context, LinkOperati
       HIVEFS_CO_TRY(co_await context.reader.GetKnownInode(operation.inode));
   NameChange change(context, std::move(interrupt), std::move(conditions));
   HIVEFS_CO_TRY(co_await change.LockInodes(operation, {.parent = parent, .target = inode}));
-  HIVEFS_CO_TRY(co_await host.ReportLostChanges(inode));
+  HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(inode));
   if (!inode->directory && IsKnownEntry(*parent, operation.name, nullptr)) {
     const bool is_journaled = HIVEFS_CO_TRY(co_await change.TryAppendRecord(operation));
     if (is_journaled) {

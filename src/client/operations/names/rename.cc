@@ -98,7 +98,7 @@ Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operatio
     HIVEFS_CO_TRY(co_await host.DrainAll());
   }
   for (const HostInodePointer& moved : {source, swapped}) {
-    if (moved) HIVEFS_CO_TRY(co_await host.ReportLostChanges(moved));
+    if (moved) HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(moved));
   }
   // A rename takes the first of these paths that accepts it. Each has a measured reason
   // (journal/201-fewer-namespace-paths.md).
