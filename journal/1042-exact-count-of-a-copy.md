@@ -9,8 +9,12 @@ To keep a copy of up to 1 MiB atomic, the mount applied it first and then skippe
 
 The mount answers before it copies, and the comparison of repeated writes is deleted. Such a copy now needs space and is not atomic, as on ext4.
 
-The mount still applies a copy before that answer if only its result shows the partial page: the source has just shrunk, or the destination was opened for reading and writing during the request.
-A successful reply would discard stores there, which is worse than a low count.
+The first version of this fix missed two cases, in which only the result showed the partial page, so that the mount answered `EOPNOTSUPP` after the copy. Both were found by reading the code.
+
+- A signal ended a large aligned copy at a chunk boundary. Such a copy now continues to the end of the destination's page.
+- The destination was opened for reading and writing during the request. That open now waits for the copy.
+
+The late answer remains if a copy into a mappable file ends within a page because the source has just shrunk, or because of an error. A successful reply would discard stores there, which is worse than a low count.
 
 ## The history audit
 
@@ -19,4 +23,4 @@ If a live mount refuses the rest, the file must have exactly the reported bytes.
 
 ## Test
 
-`test_an_interrupted_copy_reports_what_it_has_copied`.
+`test_an_interrupted_copy_reports_what_it_has_copied` and `AnInterruptedCloneEndsWithAPageOfTheDestination`.

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "client/kernel/kernel_pages.h"
 #include "protocol/inode_update.h"
 
 namespace hivefs {
@@ -144,7 +145,11 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
     if (!length.ok() || *length == 0) break;
     RecordContentChange(inode, now);
     copied_bytes += *length;
-    if (IsInterrupted(interrupt)) break;
+    // The kernel discards the last page of a copy, with any stores of a mapping to the rest of it.
+    if (IsInterrupted(interrupt)) {
+      const uint64_t page_end = GetPaddingRange(range.destination_offset + copied_bytes).end;
+      range.length = std::min(range.length, page_end - range.destination_offset);
+    }
   }
   if (IsSynchronous(host_, *destination)) HIVEFS_CO_TRY(co_await Sync(destination->inode));
   co_return copied_bytes;

@@ -48,7 +48,11 @@ Task<Result<uint64_t>> FileRanges::CopyFileRange(FileCall call, CopyRange copy,
   if (!node) co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
   FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
-  if (HasPartialPage(file, range) && MayBeMapped(*node)) co_return Status::FromErrno(EOPNOTSUPP);
+  const bool delays_mappings = HasPartialPage(file, range);
+  if (delays_mappings) {
+    if (MayBeMapped(*node)) co_return Status::FromErrno(EOPNOTSUPP);
+    node->copies.partial_page_handles_.insert(call.handle);
+  }
   std::optional<PendingDirectWrite> pending_write(std::in_place, *node, range);
   co_await DropChangingPages(node, range);
   const Result<uint64_t> copied_bytes =
@@ -57,13 +61,13 @@ Task<Result<uint64_t>> FileRanges::CopyFileRange(FileCall call, CopyRange copy,
   if (copied_bytes.ok()) range.end = range.begin + *copied_bytes;
   const bool has_copied = copied_bytes.ok() && !range.IsEmpty();
   const bool has_partial_page = has_copied && HasPartialPage(file, range);
-  if (!has_partial_page || !MayBeMapped(*node)) {
+  if (!has_partial_page || delays_mappings || !MayBeMapped(*node)) {
     if (has_partial_page) node->copies.partial_page_handles_.insert(call.handle);
     co_await FinishRangeChange(node, call.thread_id, range, has_copied);
     co_return copied_bytes;
   }
-  // The source has shrunk, or the destination has become mappable, so the kernel must repeat the
-  // copy. The error raises no size, and a write at an outdated one would be refused.
+  // The copy has ended early within a page, so the kernel must repeat it. The error raises no size,
+  // and a write at an outdated one would be refused.
   const LockedRequest locked_request(file);
   file.RecordChange(range, std::max(file.size(), range.end));
   co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);

@@ -174,6 +174,23 @@ TEST_F(LargeFileTest, AnUnsyncedWriteBecomesDurableWhileTheHostIsPartitioned) {
   EXPECT_TRUE(ReadPath(0, "/file") == content);
 }
 
+TEST_F(LargeFileTest, AnInterruptedCloneEndsWithAPageOfTheDestination) {
+  constexpr uint64_t kStride = 100'001;
+  constexpr uint64_t kSize = 3000 * kStride;  // Its extents and holes need two steps.
+  const TestFile source = OpenPath(0, "/source");
+  for (uint64_t end = kStride; end <= kSize; end += kStride) WriteRange(source, end - 1, "x");
+  const TestFile copy = OpenPath(0, "/copy");
+  const auto interrupt = std::make_shared<InterruptState>();
+  interrupt->RecordSignal();
+  const uint64_t length = RunOnHost(0, [&](auto& mount) {
+    return mount.filesystem().CopyFileRange({source.handle, 0, copy.handle, 0, kSize}, interrupt);
+  });
+  EXPECT_LT(length, kSize);
+  EXPECT_EQ(length % 4096, 0);
+  EXPECT_TRUE(ReadRange(copy, length - kStride, kMiB) ==
+              ReadRange(source, length - kStride, kStride));
+}
+
 TEST_F(LargeFileTest, ClonesAndAllocationsThroughASynchronousHandleAreDurable) {
   CommitFile(0, "/source", "content");
   const CopyRange range{OpenPath(0, "/source", O_RDONLY).handle, 0,
