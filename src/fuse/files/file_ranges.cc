@@ -78,10 +78,12 @@ Task<Result<uint64_t>> FileRanges::CopyFileRange(FileCall call, CopyRange copy,
 
 // A copy holds the inode lock until it has discarded its pages.
 Task<bool> FileRanges::WaitForPartialPageCopies(KernelFileInodePointer node) {
-  if (node->copies.partial_page_handles_.empty()) co_return true;
+  std::set<FileHandleId>& copiers = node->copies.partial_page_handles_;
+  if (copiers.empty()) co_return true;
   const InodeLockDemand demand(updater_, node);
-  if (co_await updater_.WaitForLock(node)) node->copies.partial_page_handles_.clear();
-  co_return node->copies.partial_page_handles_.empty();
+  if (co_await updater_.WaitForLock(node)) copiers.clear();
+  const bool has_copy = !copiers.empty();
+  co_return !has_copy;
 }
 
 // The later writeback of a page would undo the change. The caller's PendingDirectWrite keeps the

@@ -67,17 +67,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
 
   Status status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
-  write.ownership_wait.reset();
-  if (write.cached_write) {
-    write.cached_write->is_applied = status.ok();
-    node->changed.NotifyAll();
-  }
-  co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
-  write.ForgetCachedWrite();
-  if (!status.ok() && write.path == kDirect && write.range.end > file.kernel_size().min())
-    OutdatedSizeGuard::SetFailedDirectWriter(*node, call.handle);
-  if (write.may_be_misplaced && !write.holds_lock)
-    co_await OutdatedSizeGuard::DelayRepeatedRefusal(node, offset);
+  co_await RecordResult(write, call.handle, status.ok());
   if (!status.ok() && flags.is_writeback) {
     mappings_.writeback_errors().RecordError(*node, status);
     co_return Status();
@@ -88,6 +78,24 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
   while (write.has_permitted_growth && node->IsRaisingSize()) co_await node->changed.Wait();
   co_return status;
+}
+
+Task<> FileWrites::RecordResult(WriteCall& write, FileHandleId handle, bool is_applied) {
+  const KernelFileInodePointer& node = write.node;
+  write.ownership_wait.reset();
+  if (write.cached_write) {
+    write.cached_write->is_applied = is_applied;
+    node->changed.NotifyAll();
+  }
+  co_await (is_applied ? FinishWrite(write) : FinishRefusedWrite(write));
+  write.ForgetCachedWrite();
+  if (!is_applied && write.path == WriteCall::Path::kDirect &&
+      write.range.end > node->file.kernel_size().min()) {
+    OutdatedSizeGuard::SetFailedDirectWriter(*node, handle);
+  }
+  if (write.may_be_misplaced && !write.holds_lock) {
+    co_await OutdatedSizeGuard::DelayRepeatedRefusal(node, write.range.begin);
+  }
 }
 
 // A write call holds the inode lock from its first copy, which a writeback may store, to its last

@@ -31,6 +31,7 @@ class FileWrites {
   Task<> UnblockUpdates(WriteCall& write);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<std::optional<AppendCall>> FindAppendCall(WriteCall& write, FileHandleId handle);
+  Task<> RecordResult(WriteCall& write, FileHandleId handle, bool is_applied);
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);
 
