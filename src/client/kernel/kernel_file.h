@@ -51,7 +51,7 @@ class KernelFile {
       kRaiseSize,     // To `size`, which the kernel lacks unless `may_have_size`.
       kDropLastPage,  // The page at `size`, unless a READ request has locked it.
       kProbeSize,     // Reads the kernel's size.
-      kLowerSize,     // The same, after a lookup whose reply has GetLoweredSize.
+      kLowerSize,     // kProbeSize, after a lookup whose reply has GetLoweredSize.
       kLockInode,     // Causes RecordLockAcquired, and then keeps the lock while HoldsLock.
       kBackOff,       // Sleeps, for longer with a higher `attempt_count`.
     };
@@ -122,15 +122,15 @@ class KernelFile {
 
   // The bytes of `range` have changed, but not in the pages. The file now has `size` bytes.
   void RecordChange(FileRange range, uint64_t size);
-  // The same for any change that no request of this kernel has made.
+  // Any bytes may have changed, without a request of this kernel.
   void RecordRemoteChange(uint64_t size, bool is_rewritten);
-  // The same for a change whose size the kernel lacks, although it may have made it.
+  // Any bytes may have changed. The kernel lacks `size`, although it may have made the change.
   void RecordUnseenChange(uint64_t size);
   // True if a dirty page may have bytes that another host has replaced since.
   bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
   // A request has written up to `end`, at the offset that the kernel chose.
   void RecordExtension(uint64_t end);
-  // The same for an append of `request`, whose offset was not the size.
+  // The kernel has sent an append as `request`, whose offset was not the file's size.
   void RecordMisplacedAppend(FileRange request);
   // True if the kernel's size may omit such an append.
   bool MayLackOwnAppend() const { return kernel_size_.min() < std::min(own_append_end_, size_); }
@@ -143,12 +143,13 @@ class KernelFile {
   bool MayLackCachedWrite() const;
   // Precedes a reply whose `size` the kernel applies unconditionally.
   void RecordAssignment(uint64_t size);
-  // `thread_id` receives the last such reply. It is 0 if unknown, or if its call is asynchronous.
+  // `thread_id` receives the last reply that sets a size. It is 0 if unknown, or if its call is
+  // asynchronous.
   void SetUnconfirmedThread(pid_t thread_id) { unconfirmed_thread_id_ = thread_id; }
   bool IsUnconfirmedThread(pid_t id) const { return id != 0 && id == unconfirmed_thread_id_; }
-  // The threads that received those two kinds of replies have released the inode lock.
+  // The threads that received the replies to writes and assignments have released the inode lock.
   void ConfirmReplies();
-  // The same for a WRITE request whose caller holds that lock, unless it may continue the last one.
+  // ConfirmReplies for a WRITE under the inode lock, unless `range` may continue the last write.
   void ConfirmRepliesBeforeWrite(FileRange range);
   bool IsLastWriteEnd(uint64_t offset) const { return offset != 0 && offset == last_write_end_; }
   // These enclose a request, other than a cached write, whose caller holds the inode lock.
@@ -173,7 +174,7 @@ class KernelFile {
   void ClearOutdatedSizesIfCurrent() {
     if (GetKnownSize() == size_) outdated_sizes_.clear();
   }
-  // The same, but it keeps the sizes that the kernel may still have.
+  // Forgets the outdated sizes, except those that the kernel may still have.
   void ResetOutdatedSizes() {
     outdated_sizes_.clear();
     RecordPossibleAppendOffsets();

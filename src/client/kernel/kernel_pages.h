@@ -61,7 +61,7 @@ class KernelPages {
   void AssumePadding(uint64_t size);
   // Returns and forgets the page that the kernel has last padded with zeros, if it is in `range`.
   std::optional<FileRange> TakePaddedPage(FileRange range);
-  // The same for a caller that removes the result, and then calls EndPaddingRemoval.
+  // TakePaddedPage for a caller that removes the result, and then calls EndPaddingRemoval.
   std::optional<FileRange> BeginPaddingRemoval(FileRange range);
   void EndPaddingRemoval() { is_removing_padding_ = false; }
   bool MayHavePadding() const { return padded_page_ || is_removing_padding_; }

@@ -36,7 +36,7 @@ class KernelSize {
 
   // A reply that the kernel applies under the inode lock. It raises the size to at least `end`.
   void RecordWriteReply(uint64_t end);
-  // The same for a reply that assigns `size`.
+  // A reply that the kernel applies under the inode lock, and that assigns `size`.
   void RecordAssignment(uint64_t size);
   // The kernel has applied the replies to all writes, or the assignment.
   void ConfirmWrites() { unconfirmed_write_end_ = 0; }

@@ -15,7 +15,7 @@ constexpr int kMaxBlockedStoreCount = 32;
 constexpr Duration kNotificationCheckInterval = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
 constexpr Duration kRootLockTimeout = 250ms;
-// The same for a page that a write may have locked, where no invalidation can replace the result.
+// For the probe of a page that a write may have locked, which no invalidation can replace.
 constexpr Duration kLockedPageProbeTimeout = 10s;
 
 Task<> SleepBeforeAttempt(uint32_t attempt_count) {

@@ -16,7 +16,7 @@ class PaddedPageReaders {
 
   // Precedes a reply to an open or to a read call.
   void Add(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
-  // The same for a READ request, whose caller may be the one that unlocks its pages.
+  // Add for a READ request, whose caller may be the one that unlocks its pages.
   void AddPageReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
   // The thread has sent a request for which it waits, so it has no page.
   void ReleaseThread(KernelFileInode& node, pid_t thread_id);
