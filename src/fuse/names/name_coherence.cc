@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include "async/wait.h"
 #include "protocol/metadata.h"
 
 namespace hivefs {

@@ -105,7 +105,8 @@ Future<InodeId> SimulatedNodeAccess::GetParent(KernelNodeId directory) {
 Future<> SimulatedNodeAccess::LockPath(const NodePath& path) {
   return RunThread([path](const Process& process) -> Task<Unit> {
     const std::shared_ptr<Inode> inode = OpenByHandle(process.kernel, path.node);
-    if (!inode) co_return co_await RemoveXattr("/" + path.text, kProbeXattrName, process);
+    if (!path.node) co_return co_await RemoveXattr("/" + path.text, kProbeXattrName, process);
+    if (!inode) co_return Unit{};
     const Semaphore::Permit lock = co_await inode->lock.Acquire(kExclusiveLock);
     std::ignore =
         co_await CallMount(process, FUSE_REMOVEXATTR, *inode, std::string(kProbeXattrName) + '\0');
