@@ -47,4 +47,6 @@ No call failed in either.
   superblock's `origin` after extraction, and the archive stays as the release wrote it.
 - The hello's two new bytes changed the random sequence of simulated tests. One of them had relied on a random choice of disks for its
   precondition, and now repeats its setup until that holds.
+- In one audit on an overloaded machine, a node was silent for 1.25 s, and `upgrade finish` refused because of that single missed answer. It now
+  repeats its survey for 5 s, and its stamp and checkpoint requests until their deadlines.
 - A mount of 0.3.0 that a forced finish refuses gets `EIO` from `close`. Its synced data replays after its upgrade.

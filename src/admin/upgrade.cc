@@ -9,10 +9,11 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kNodeTimeout = 5s;
+constexpr Duration kSurveyInterval = 500ms;
 constexpr Duration kLeaderTimeout = 15s;
 // For the replicas to apply the new levels, and again for their checkpoints.
 constexpr Duration kCompletionTimeout = 60s;
-constexpr Duration kCompletionPollInterval = 100ms;
+constexpr Duration kCompletionPollInterval = 250ms;
 
 struct NodeSurvey {
   std::vector<NodeUpgradeStatus> nodes;
@@ -68,6 +69,18 @@ std::vector<HostUpgradeStatus> MatchMountLevels(std::vector<HostSummary> summari
   for (const auto& [journal, level] : mount_levels)
     hosts.push_back({{.journal = journal, .has_late_status = true}, level});
   return hosts;
+}
+
+// A busy node can miss one survey, which must not make the command refuse.
+Task<UpgradeStatus> CollectStatusOfAllNodes(ShardRouter& router) {
+  const TimePoint deadline = GetTime() + kNodeTimeout;
+  while (true) {
+    UpgradeStatus status = co_await CollectUpgradeStatus(router);
+    const bool has_all_nodes = std::ranges::all_of(
+        status.nodes, [](const NodeUpgradeStatus& node) { return node.error.empty(); });
+    if (has_all_nodes || GetTime() >= deadline) co_return status;
+    co_await SleepFor(kSurveyInterval);
+  }
 }
 
 Status CheckPreconditions(const UpgradeStatus& status, FinishUpgradeOptions options) {
@@ -171,7 +184,9 @@ Task<Status> CheckpointLevels(ShardRouter& router, FeatureLevels levels, StepCal
   HIVEFS_CO_TRY(co_await RepeatUntilSuccess(
       [&] { return CheckAppliedLevels(router, levels, commit_indexes); }));
   report_step("writing checkpoints");
-  co_return (co_await CallAllNodes<CheckpointRequest>(router, kCompletionTimeout)).status();
+  co_return co_await RepeatUntilSuccess([&]() -> Task<Status> {
+    co_return (co_await CallAllNodes<CheckpointRequest>(router, kCompletionTimeout)).status();
+  });
 }
 
 }  // namespace
@@ -232,7 +247,7 @@ Task<Status> RequireNodeLevel(ShardRouter& router, FeatureLevel level, std::stri
 Task<Status> FinishUpgrade(ShardRouter& router, FinishUpgradeOptions options,
                            StepCallback report_step) {
   report_step("checking the releases");
-  HIVEFS_CO_TRY(CheckPreconditions(co_await CollectUpgradeStatus(router), options));
+  HIVEFS_CO_TRY(CheckPreconditions(co_await CollectStatusOfAllNodes(router), options));
   report_step("raising the levels");
   const FeatureLevels levels{kNewestLevel, options.raises_host_level ? kNewestLevel : kLevel0};
   Result<ShardMap> map =

@@ -25,9 +25,11 @@ Task<Result<std::set<NodeId>>> StampAllNodes(ShardRouter& router, FeatureLevel l
   const std::vector<Result<EmptyReply>> replies = co_await AwaitAll(std::move(calls));
   std::set<NodeId> stamped_nodes;
   for (size_t index = 0; index < replies.size(); ++index) {
-    if (!replies[index].ok()) {
-      co_return MakeError(ErrorCode::kFailedPrecondition, "cannot stamp the disk of {}: {}",
-                          map->nodes[index].name, replies[index].status().message());
+    if (const Status status = replies[index].status(); !status.ok()) {
+      // The caller retries kUnavailable until its deadline.
+      co_return MakeError(
+          IsRetryableCallError(status) ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
+          "cannot stamp the disk of {}: {}", map->nodes[index].name, status.message());
     }
     stamped_nodes.insert(map->nodes[index].id);
   }

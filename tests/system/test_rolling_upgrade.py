@@ -176,6 +176,16 @@ def test_finish_names_a_node_that_is_down(upgraded_cluster):
     assert "node-1 does not answer" in run_refused_finish(upgraded_cluster)
 
 
+def test_finish_waits_for_a_node_that_is_briefly_silent(upgraded_cluster):
+    cluster = upgraded_cluster
+    cluster.pause("node-1")
+    command = [HIVEFS, "upgrade", "finish", "--config", cluster.admin_config]
+    with subprocess.Popen(command) as finish:
+        time.sleep(5)  # The connection attempts of the command have failed by then.
+        cluster.resume("node-1")
+        assert finish.wait(60) == 0
+
+
 def test_finish_refuses_earlier_nodes_and_administrators_but_no_mount(upgraded_cluster):
     cluster = upgraded_cluster
     assert cluster.query_admin("upgrade", "finish") == {"node_level": 1, "host_level": 0}
