@@ -229,13 +229,20 @@ void CheckFeatureLevels(const ShardMap& map, Warnings& warnings) {
 }
 
 void CheckRacks(const ShardMap& map, Warnings& warnings) {
-  const uint64_t shard_count = CountRackDependentShards(map);
-  if (shard_count == 0) return;
-  warnings.push_back({"rack_shared", PoolHealth::kDegraded,
-                      fmt::format("{} shards would stop with the loss of one rack", shard_count),
-                      fmt::format("Their replicas spread by themselves once the other racks have "
-                                  "nodes that are up and {}% free.",
-                                  kLowSpacePercent)});
+  if (const uint64_t shard_count = CountRackDependentShards(map); shard_count > 0) {
+    warnings.push_back({"rack_shared", PoolHealth::kDegraded,
+                        fmt::format("{} shards would stop with the loss of one rack", shard_count),
+                        "Their replicas spread by themselves once the other racks have nodes that "
+                        "are up and have space."});
+  }
+  if (const uint64_t shard_count = CountShardsWithTooFewRacks(map); shard_count > 0) {
+    warnings.push_back(
+        {"too_few_racks", PoolHealth::kDegraded,
+         fmt::format("{} shards would stop with the loss of one rack, and no move prevents that",
+                     shard_count),
+         map.replica_count == 1 ? "A pool with one replica cannot survive the loss of a rack."
+                                : "Add nodes, so that the pool has at least three racks."});
+  }
 }
 
 // True if `replica` serves in an enlarged quorum, because its recovery awaits a node that is down.
@@ -475,7 +482,8 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
 bool HasFullRedundancy(const PoolStatus& status) {
   return std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
     return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
-           warning.code == "data_lost" || warning.code.starts_with("host_");
+           warning.code == "data_lost" || warning.code == "too_few_racks" ||
+           warning.code.starts_with("host_");
   });
 }
 

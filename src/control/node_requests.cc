@@ -115,7 +115,7 @@ PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports
                                  .space = CreateSpaceBudget(reports)};
   for (const auto& [node, report] : reports) {
     conditions.live_nodes.insert(node);
-    if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
+    if (report.IsFirstDiskLow()) conditions.low_first_disk_nodes.insert(node);
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (!replica.awaited_nodes.empty()) conditions.recovering_shards.insert(replica.shard);
     }

@@ -36,6 +36,7 @@ struct NodeReport {
   const ChunkShardStatistics* FindChunkShard(ShardId shard) const;
   uint64_t SumChunkShards(uint64_t ChunkShardStatistics::* field) const;
   uint64_t CountLeaderships() const;
+  bool IsFirstDiskLow() const { return chunks.is_first_disk_low || chunks.is_first_disk_full; }
   bool IsNearlyFull() const {
     return chunks.available_bytes < chunks.capacity_bytes / 100 * kLowSpacePercent;
   }

@@ -69,7 +69,7 @@ class Placer {
       : map_(map),
         shards_(shards),
         candidates_(std::move(candidates)),
-        nearly_full_nodes_(conditions.nearly_full_nodes),
+        low_first_disk_nodes_(conditions.low_first_disk_nodes),
         space_(conditions.space),
         voter_count_(SelectVoterCount(map, shards.front().id, candidates_)) {
     std::map<std::string, NodeId> first_nodes;
@@ -243,7 +243,7 @@ class Placer {
     const auto peers = IsBaseIndex(index) ? GetBaseVoters(map_, shard) : std::span(shard.nodes);
     std::vector<std::tuple<int64_t, int64_t, int64_t, int64_t, NodeId>> costs;
     for (const NodeId node : candidates_) {
-      if (Contains(peers, node) || nearly_full_nodes_.contains(node) ||
+      if (Contains(peers, node) || low_first_disk_nodes_.contains(node) ||
           (IsBaseIndex(index) ? !space_.HasSpace(node, shard.id)
                               : Contains(shard.leaving_nodes, node))) {
         continue;
@@ -260,7 +260,7 @@ class Placer {
   }
 
   // Has no effect unless `shard` can reach `voter_count`, or if it would begin to depend on one
-  // rack because the nodes of the others are nearly full.
+  // rack because the nodes of the others have no space.
   void AddVoters(ShardInfo& shard, size_t voter_count) {
     ShardInfo grown = shard;
     while (grown.nodes.size() < voter_count) {
@@ -323,7 +323,7 @@ class Placer {
   const ShardMap& map_;
   std::span<ShardInfo> shards_;
   std::set<NodeId> candidates_;
-  std::set<NodeId> nearly_full_nodes_;
+  std::set<NodeId> low_first_disk_nodes_;
   SpaceBudget space_;
   size_t voter_count_;
   absl::flat_hash_map<NodeId, NodeId> racks_;  // The first node of each node's rack.
@@ -424,6 +424,14 @@ uint64_t CountRackDependentShards(const ShardMap& map) {
       placeable_count += std::min(rack_size, max_per_rack - 1);
     return !SurvivesRackLoss(map, shard->nodes) && placeable_count >= shard->nodes.size();
   });
+}
+
+uint64_t CountShardsWithTooFewRacks(const ShardMap& map) {
+  if (std::ranges::all_of(map.nodes, &std::string::empty, &NodeInfo::rack)) return 0;
+  const uint64_t shard_count = std::ranges::count_if(map.ListShards(), [&](const ShardInfo* shard) {
+    return !SurvivesRackLoss(map, shard->nodes);
+  });
+  return shard_count - CountRackDependentShards(map);
 }
 
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes) {

@@ -33,8 +33,9 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout);
 // What the control leader has observed.
 struct PlacementConditions {
   std::set<NodeId> live_nodes;
-  std::set<NodeId> dead_nodes;          // A node that is silent only briefly is in neither set.
-  std::set<NodeId> nearly_full_nodes;   // These receive no further replica.
+  std::set<NodeId> dead_nodes;  // A node that is silent only briefly is in neither set.
+  // These have no space for metadata, and receive no replica. `space` limits the holders of chunks.
+  std::set<NodeId> low_first_disk_nodes;
   std::set<ShardId> available_shards;   // Those with a leader; only these can change membership.
   bool has_growing_shards = false;      // See CountGrowingShards.
   std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.
@@ -55,6 +56,9 @@ uint64_t CountMovingShards(const ShardMap& map);
 // Counts the shards that would lose their majority with one rack, and that the pool's racks allow
 // to spread more widely.
 uint64_t CountRackDependentShards(const ShardMap& map);
+// Counts the other shards that would lose their majority with one rack. If no node has a rack, the
+// pool claims no such tolerance, and the result is 0.
+uint64_t CountShardsWithTooFewRacks(const ShardMap& map);
 
 // Fails if `node` is malformed, or shares its name or address with one of `existing_nodes`.
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes);

@@ -226,7 +226,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   did_every_node_report_ = reports_.size() == map.nodes.size();
   const bool is_every_node_usable =
       did_every_node_report_ && std::ranges::all_of(reports_, [&](const auto& report) {
-        return !report.second.IsNearlyFull() && space.HasSpaceForAnyShard(report.first);
+        return !report.second.IsFirstDiskLow() && space.HasSpaceForAnyShard(report.first);
       });
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
       settled_map_version_ == map.version && blocked_moves_.empty()) {

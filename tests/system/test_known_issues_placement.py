@@ -1,13 +1,8 @@
-"""Open bugs of pools with one replica or few racks."""
+"""Open bugs of pools with one replica."""
 
 import pytest
 
 from harness.commands import wait_until
-
-
-@pytest.mark.xfail(reason="rack_shared needs a better placement to exist", strict=False)
-def test_health_is_not_ok_while_a_shard_depends_on_one_rack(start_cluster):
-    assert start_cluster(hosts=0, racks=2).get_status()["health"] != "ok"
 
 
 @pytest.mark.xfail(reason="a chunk shard with one replica has one voter", strict=False)

@@ -138,7 +138,7 @@ TEST(PlacementTest, GroupsDoNotGrowWhileOnlyOneRackHasFreeSpace) {
   ShardMap map = CreateMapWithThreeVoters(CreateLayout(9, 3));
   PlacementConditions conditions = CreateConditions(map);
   for (const NodeInfo& node : map.nodes) {
-    if (node.rack != "rack0") conditions.nearly_full_nodes.insert(node.id);
+    if (node.rack != "rack0") conditions.low_first_disk_nodes.insert(node.id);
   }
   map = PlanReplicaMoves(map, conditions);
   EXPECT_EQ(CountRackDependentShards(map), 0);
@@ -221,10 +221,10 @@ TEST(PlacementTest, NothingMovesForBriefSilenceOrWithoutLeaders) {
   EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
 }
 
-TEST(PlacementTest, NearlyFullNodesReceiveNoReplica) {
+TEST(PlacementTest, NodesWithALowFirstDiskReceiveNoReplica) {
   const ShardMap map = *CreateInitialShardMap(CreateLayout(6));
   PlacementConditions conditions = CreateConditions(map, {NodeId{1}});
-  conditions.nearly_full_nodes = conditions.live_nodes;
+  conditions.low_first_disk_nodes = conditions.live_nodes;
   const ShardMap next_map = PlanReplicaMoves(map, conditions);
   for (const ShardInfo* shard : map.ListShards()) {
     const ShardInfo& next_shard = *next_map.FindShard(shard->id);
