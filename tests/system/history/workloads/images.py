@@ -43,14 +43,15 @@ def describe_copy(content, source, offset, length):
     """Returns the fields of a copy within `content`.
 
     The kernel makes an unaligned copy in writes, each of which ends with a page of the source or of
-    the destination. An aligned copy is atomic.
+    the destination, or, for a direct descriptor, after a whole number of pages from the copy's
+    start. An aligned copy is atomic.
     """
     data, end = content[source : source + length], offset + length
     new_content = overwrite_range(content, offset, data)
     details = describe_pages(new_content)
     if offset % PAGE_SIZE or (end % PAGE_SIZE and end < len(content)):
         details.update(prefix_values=[], prefix_pages=[])
-        starts = {-source % PAGE_SIZE, -offset % PAGE_SIZE}
+        starts = {-source % PAGE_SIZE, -offset % PAGE_SIZE, 0}
         for size in (size for start in starts for size in range(start, length, PAGE_SIZE) if size):
             prefix = new_content[: offset + size] + content[offset + size :]
             index = (offset + size) // PAGE_SIZE
