@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "admin/bootstrap.h"
 #include "admin/formatting.h"
 #include "admin/host_warnings.h"
 #include "config/quantity.h"
@@ -139,8 +140,28 @@ bool AwaitsLostMembership(const PoolStatus& status, NodeId node, const RaftRepli
          std::ranges::none_of(status.reports, may_have_successor);
 }
 
+std::set<NodeId> ListUnbootstrappedNodes(const PoolStatus& status) {
+  std::set<NodeId> nodes;
+  for (const auto& [node, report] : status.reports) {
+    if (report.unbootstrapped_shard_count) nodes.insert(node);
+  }
+  return nodes;
+}
+
+void CheckBootstrap(const PoolStatus& status, Warnings& warnings) {
+  const std::set<NodeId> nodes = ListUnbootstrappedNodes(status);
+  if (nodes.empty() || HasPoolBeenUsed(status)) return;
+  warnings.push_back(
+      {"bootstrap_required", PoolHealth::kUnavailable,
+       "shards wait because their only voter has no replica of them: " +
+           SummarizeNodes(status.map, nodes),
+       "If the pool is new, run `hivefs bootstrap`. Otherwise mount the node's disks and restart "
+       "it, or give up their data with `hivefs node confirm-disk NAME --accept-data-loss`."});
+}
+
 void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> nodes;
+  if (HasPoolBeenUsed(status)) nodes = ListUnbootstrappedNodes(status);
   for (const auto& [node, report] : status.reports) {
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (replica.has_lost_majority || AwaitsLostMembership(status, node, replica))
@@ -448,6 +469,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckAvailability(status, warnings);
   CheckStoppedNodes(status, warnings);
   CheckSlowNodes(status, warnings);
+  CheckBootstrap(status, warnings);
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
   CheckForks(status, warnings);

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "admin/bootstrap.h"
 #include "admin/formatting.h"
 #include "admin/pool_directory.h"
 #include "admin/pool_status.h"
@@ -24,11 +25,15 @@ namespace {
 
 constexpr Duration kPoolStartTimeout = 120s;
 
-Status AddNodes(const std::string& directory, const ClusterOptions& options,
-                const std::vector<NodeInfo>& nodes) {
+// Bootstraps a new pool, adds `nodes`, and waits until the pool is available.
+Status StartPool(const std::string& directory, const ClusterOptions& options,
+                 const std::vector<NodeInfo>& nodes) {
+  const Config admin = HIVEFS_TRY(LoadConfig(GetAdminConfigPath(directory)));
   return RunWithPool(
-      GetAdminConfigPath(directory),
+      admin.path,
       [&](Environment&, ShardRouter& router) -> Task<Status> {
+        if (HasBootstrapPermit(admin))
+          HIVEFS_CO_TRY(co_await BootstrapPool(router, admin, GetTime() + kPoolStartTimeout));
         for (const NodeInfo& node : nodes) {
           const ShardMap map = HIVEFS_CO_TRY(co_await router.Call(
               kControlShard, AddNodeRequest{node}, GetTime() + kPoolStartTimeout));
@@ -56,7 +61,7 @@ Status StartCluster(std::string directory, const ClusterOptions& options) {
   ClusterTargets targets = HIVEFS_TRY(ListClusterTargets(directory));
   HIVEFS_TRY(ResumeTargets(targets));
   HIVEFS_TRY(StartTargets(FilterTargets(targets, TargetKind::kNode)));
-  HIVEFS_TRY(AddNodes(directory, options, added_nodes));
+  HIVEFS_TRY(StartPool(directory, options, added_nodes));
   targets = HIVEFS_TRY(ListClusterTargets(directory));
   HIVEFS_TRY(StartTargets(targets));
   const ClusterTargets hosts = FilterTargets(targets, TargetKind::kHost);

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "admin/bootstrap.h"
 #include "admin/pool_directory.h"
 #include "cli/command.h"
 #include "cli/options.h"
@@ -27,17 +28,24 @@ Status InitializePool(const InitArguments& arguments) {
   const Config admin = HIVEFS_TRY(CreateAdminCredentials(arguments.directory, map));
   const Config settings = CreateDefaultNodeSettings(arguments.data_directories);
   for (const NodeInfo& node : map.nodes) HIVEFS_TRY(WriteNodeFiles(admin, map, node.id, settings));
+  HIVEFS_TRY(CreateBootstrapPermit(admin, map));
   HIVEFS_TRY(SaveConfig(admin));
 
+  const std::string bootstrap_step =
+      HasBootstrapPermit(admin)
+          ? fmt::format("     Then, once: hivefs bootstrap --config {}\n", admin.path)
+          : "";
   fmt::print(
       "Created pool {:016x}: {} nodes, {} replicas, {} metadata shards, {} chunk shards.\n"
       "Next:\n"
       "  1. Copy the files of {} to /etc/hivefs on node NAME.\n"
       "  2. On every node: systemctl enable --now hivefs-node (or: hivefs node run)\n"
+      "{}"
       "  3. For each host: hivefs host add NAME --config {}\n"
       "{} signs every credential: keep it secret, and back it up.\n",
       map.pool.value, map.nodes.size(), map.replica_count, map.metadata_shards.size(),
-      map.chunk_shards.size(), GetMemberDirectory(admin, "NAME"), admin.path, admin.authority_path);
+      map.chunk_shards.size(), GetMemberDirectory(admin, "NAME"), bootstrap_step, admin.path,
+      admin.authority_path);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "admin/bootstrap.h"
 #include "admin/pool_directory.h"
 #include "cluster/daemon_process.h"
 #include "config/machine.h"
@@ -138,6 +139,7 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
   for (uint32_t index = 0; index < node_count; ++index) {
     HIVEFS_TRY(CreateNodeFiles(admin, shape, map, map.nodes[index].id, index));
   }
+  HIVEFS_TRY(CreateBootstrapPermit(admin, map));
   return SaveConfig(admin);
 }
 

@@ -30,6 +30,8 @@ struct NodeReport {
   AcceptedLossState accepted_loss = AcceptedLossState::kNone;
   // The map omits these replicas, but no leader has confirmed that they are obsolete.
   Extension<std::vector<ShardId>> retained_shards;  // Absent if there is none.
+  // The shards that await BootstrapRequest: the node is their only voter, and has no trace of them.
+  Extension<uint64_t> unbootstrapped_shard_count;
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;
@@ -74,8 +76,9 @@ struct SyncNodeRequest {
   using Reply = NodeReport;
 
   uint64_t map_version = 0;
-  std::optional<ShardMap> map;         // Omitted if the node is known to have it.
-  Extension<bool> are_shards_founded;  // A GC epoch has finished, which needs every shard.
+  std::optional<ShardMap> map;  // Omitted if the node is known to have it.
+  // A GC epoch has finished, which needs every shard. Only nodes of release 0.3.0 read it.
+  Extension<bool> are_shards_founded;
 };
 
 struct MoveLeaderRequest {
@@ -99,6 +102,13 @@ struct ConfirmDiskRequest {
 
   bool accept_data_loss = false;
   NodeId node;  // If it is set, another node refuses the request.
+};
+
+// States that the pool is new, so that the node may create the shards of which it is the only
+// voter. They are durable at the reply. Only for a node that reports unbootstrapped_shard_count.
+struct BootstrapRequest {
+  static constexpr Method kMethod{"node.Bootstrap", kAdminRoles};
+  using Reply = EmptyReply;
 };
 
 // Returns the unused disk space of the Raft log and the key-value store.

@@ -61,6 +61,8 @@ class HiveNode final : public Node {
 
   ShardRouter& GetRouter() override { return *components_.router; }
 
+  Task<> BootstrapShards() override { return reconciler_->BootstrapShards(); }
+
   Task<> PrepareStop() override {
     // With no reports, the control leader neither ends the mark nor moves the leaderships back.
     service_.reset();

@@ -51,6 +51,8 @@ class Node {
   virtual ~Node() = default;
 
   virtual ShardRouter& GetRouter() = 0;
+  // Acts as BootstrapRequest. Returns at once if the node is the only voter of no new shard.
+  virtual Task<> BootstrapShards() = 0;
   // Marks this node as stopping and transfers its leaderships, so that its exit causes no replica
   // move and no election. Returns within about 3 s, also without a quorum.
   virtual Task<> PrepareStop() = 0;

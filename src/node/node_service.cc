@@ -15,7 +15,7 @@ constexpr Duration kPeerMapTimeout = 1s;
 // Enough for the replicas to ask the nodes of a new map.
 constexpr Duration kNewMapDelay = 2s;
 
-// Under an outdated map, emptied nodes would found a group that has moved to other nodes.
+// Under an outdated map, emptied nodes would bootstrap a group that has moved to other nodes.
 Task<> AdoptNewestPeerMap(ShardRouter& router) {
   const auto map = router.GetShardMap();
   co_await FetchNewestShardMap(router, kPeerMapTimeout);
@@ -37,7 +37,7 @@ NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
       reconciler_(reconciler),
       registrations_(ServeLevelRequests(components)) {
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
-                ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
+                BootstrapRequest, ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
   registrations_.push_back(ServeAuditRequests(*components.router));
   data_loss_reporter_.WatchRestore(components.restore_detector, *components.raft);
 }
@@ -68,6 +68,8 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
                     .accepted_loss = data_loss_reporter_.state()};
   if (const std::set<ShardId>& shards = reconciler_.retained_shards(); !shards.empty())
     report.retained_shards.emplace(shards.begin(), shards.end());
+  if (const uint64_t count = reconciler_.unbootstrapped_shard_count(); count != 0)
+    report.unbootstrapped_shard_count = count;
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();
   report.repair_bytes_per_second = UpdateRepairRate(report.chunks.counters.repaired_bytes);
@@ -76,7 +78,6 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
 
 Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   ShardRouter& router = *components_.router;
-  if (request.are_shards_founded.value_or(false)) components_.raft->RecordGroupsFounded();
   if (request.map) router.UpdateShardMap(*std::move(request.map));
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {
@@ -90,6 +91,11 @@ Task<Result<EmptyReply>> NodeService::HandleRequest(MoveLeaderRequest request) {
   co_return EmptyReply{};
 }
 
+Task<Result<EmptyReply>> NodeService::HandleRequest(BootstrapRequest /*request*/) {
+  co_await reconciler_.BootstrapShards();
+  co_return EmptyReply{};
+}
+
 Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest request) {
   if (request.node && request.node != components_.options.id) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
@@ -99,6 +105,13 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
   if (request.accept_data_loss) {
     co_await SleepUntil(start_time_ + kNewMapDelay);  // Running peers have made contact by then.
     co_await AdoptNewestPeerMap(*components_.router);
+    co_await reconciler_.OpenLostShards();
+  } else if (const uint64_t count = reconciler_.unbootstrapped_shard_count(); count != 0) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "the node has no replica of {} shards of which it is the only voter: run "
+                        "`hivefs bootstrap` if the pool is new, or else start the node with its "
+                        "disks, or accept the data loss",
+                        count);
   }
   ConfirmDiskReply reply;
   reply.replica_count =

@@ -21,6 +21,7 @@ class NodeService {
   Task<Result<NodeReport>> HandleRequest(GetNodeReportRequest request);
   Task<Result<NodeReport>> HandleRequest(SyncNodeRequest request);
   Task<Result<EmptyReply>> HandleRequest(MoveLeaderRequest request);
+  Task<Result<EmptyReply>> HandleRequest(BootstrapRequest request);
   Task<Result<ConfirmDiskReply>> HandleRequest(ConfirmDiskRequest request);
   Task<Result<EmptyReply>> HandleRequest(CompactNodeRequest request);
   Task<Result<QueryHostsReply>> HandleRequest(QueryHostsRequest request);

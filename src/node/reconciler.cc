@@ -16,6 +16,15 @@ namespace {
 constexpr Duration kPeerFetchInterval = 1s;
 constexpr Duration kObsolescenceCheckTimeout = 1s;
 
+void LogBootstrapWait(const ShardMap& map, NodeId node, uint64_t shard_count) {
+  if (shard_count == 0) return;
+  spdlog::warn(
+      "this node is the only voter of {} shards, and has no replica of them. If the pool is new, "
+      "run `hivefs bootstrap`. Otherwise mount this node's disks and restart it, or give up their "
+      "data with `hivefs node confirm-disk {} --accept-data-loss`",
+      shard_count, map.GetNodeName(node));
+}
+
 }  // namespace
 
 Task<Status> Reconciler::Start() {
@@ -26,7 +35,7 @@ Task<Status> Reconciler::Start() {
 
 void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas) {
   confirmed_map_version_ = components_.router->GetShardMap()->version;
-  map_confirmed_.NotifyAll();
+  apply_requested_.NotifyAll();
   if (applied_map_ != components_.router->GetShardMap()) return;
   if (!has_deferred_replicas_) components_.chunk_store->ConfirmPlacement();
   for (const RaftReplicaStatus& replica : replicas) {
@@ -40,9 +49,25 @@ void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas)
   }
 }
 
+Task<> Reconciler::BootstrapShards() {
+  if (unbootstrapped_shard_count_ != 0) spdlog::info("bootstrapping the shards of a new pool");
+  if (unbootstrapped_shard_count_ == 0 && !may_open_new_sole_voters_) co_return;
+  may_open_new_sole_voters_ = true;
+  apply_requested_.NotifyAll();
+  while (!components_.directories.has_held_replicas()) co_await map_applied_.Wait();
+}
+
+Task<> Reconciler::OpenLostShards() {
+  if (unbootstrapped_shard_count_ == 0) co_return;
+  components_.raft->RecordLostReplicas();
+  may_open_new_sole_voters_ = true;
+  apply_requested_.NotifyAll();
+  while (unbootstrapped_shard_count_ != 0) co_await map_applied_.Wait();
+}
+
 Task<> Reconciler::FollowShardMap() {
   while (true) {
-    if (!co_await AwaitFor(kPeerFetchInterval, map_confirmed_.Wait())) {
+    if (!co_await AwaitFor(kPeerFetchInterval, apply_requested_.Wait())) {
       co_await ExchangeShardMapWithPeer();
     }
     if (applied_map_ == components_.router->GetShardMap() && !has_deferred_replicas_) continue;
@@ -97,12 +122,17 @@ Task<Status> Reconciler::ApplyShardMap() {
   const bool is_confirmed = is_removed || confirmed_version == map->version;
   const std::vector<ShardId> stored_shards = raft.ListStoredGroups();
   bool has_deferred_replicas = false;
+  uint64_t unbootstrapped_shard_count = 0;
   std::vector<ShardId> unassigned_shards;
   for (const ShardInfo* shard : map->ListShards()) {
     const bool is_assigned = shard->HasReplicaOn(node);
-    if (!is_assigned && !raft.IsGroupOpen(shard->id) &&
-        !std::ranges::binary_search(stored_shards, shard->id))
+    const bool has_replica =
+        raft.IsGroupOpen(shard->id) || std::ranges::binary_search(stored_shards, shard->id);
+    if (!is_assigned && !has_replica) continue;
+    if (!has_replica && AwaitsBootstrap(*shard)) {
+      ++unbootstrapped_shard_count;
       continue;
+    }
     // A sole voter of the control group asks the other nodes of the map instead. If there are none,
     // it starts with the second call, so that nodes which joined after a backup can be heard first.
     const bool is_sole_voter = shard->id == kControlShard ? map->nodes.size() == 1 && !applied_map_
@@ -117,7 +147,9 @@ Task<Status> Reconciler::ApplyShardMap() {
     }
   }
   HIVEFS_CO_TRY(co_await RemoveObsoleteReplicas(std::move(unassigned_shards)));
-  has_deferred_replicas |= !retained_shards_.empty();
+  has_deferred_replicas |= !retained_shards_.empty() || unbootstrapped_shard_count != 0;
+  if (std::exchange(unbootstrapped_shard_count_, unbootstrapped_shard_count) == 0)
+    LogBootstrapWait(*map, node, unbootstrapped_shard_count);
   if (!has_deferred_replicas && !is_compaction_started_) {
     // A replica that is absent at a later start counts as lost, so the new ones become durable
     // first.
@@ -133,6 +165,7 @@ Task<Status> Reconciler::ApplyShardMap() {
   if (is_removed && !has_deferred_replicas) components_.chunk_store->ConfirmPlacement();
   has_deferred_replicas_ = has_deferred_replicas;
   applied_map_ = map;
+  map_applied_.NotifyAll();
   co_return Status();
 }
 
@@ -178,13 +211,17 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
   return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard), create_state_machine);
 }
 
-// Empty unless the shard may never have run, in which case this node helps to found it.
+// Empty unless the shard may never have run, in which case this node helps to bootstrap it.
 std::vector<NodeId> Reconciler::GetInitialVoters(const ShardInfo& shard) const {
   const ShardMap& seed_map = components_.options.seed_map;
   const std::vector<NodeId>& voters = seed_map.FindShard(shard.id)->nodes;
   const bool is_unmoved = seed_map.version == 1 && shard.leaving_nodes.empty() &&
                           std::ranges::is_permutation(voters, shard.nodes);
   return is_unmoved ? voters : std::vector<NodeId>();
+}
+
+bool Reconciler::AwaitsBootstrap(const ShardInfo& shard) const {
+  return !may_open_new_sole_voters_ && GetInitialVoters(shard).size() == 1;
 }
 
 Task<> Reconciler::ChangeMembership(ShardInfo shard) {

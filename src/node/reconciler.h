@@ -38,7 +38,13 @@ class Reconciler {
   Task<Status> Start();
   // The control leader has stated that the router's map is current. `replicas` is a fresh sample.
   void ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas);
+  // A sole voter with empty disks cannot tell a new pool from the loss of its replicas, so it opens
+  // them only after one of these calls. BootstrapShards creates them, and returns once they are
+  // durable. OpenLostShards opens them as damaged, and returns once it has applied the map.
+  Task<> BootstrapShards();
+  Task<> OpenLostShards();
 
+  uint64_t unbootstrapped_shard_count() const { return unbootstrapped_shard_count_; }
   // 0 while some replicas await a confirmation to be opened or removed.
   uint64_t applied_map_version() const {
     return has_deferred_replicas_ ? 0 : applied_map_->version;
@@ -54,6 +60,7 @@ class Reconciler {
   Task<Status> RemoveObsoleteReplicas(std::vector<ShardId> shards);
   Task<Status> OpenReplica(const ShardMap& map, const ShardInfo& shard);
   std::vector<NodeId> GetInitialVoters(const ShardInfo& shard) const;
+  bool AwaitsBootstrap(const ShardInfo& shard) const;
   Task<> ChangeMembership(ShardInfo shard);
 
   NodeComponents& components_;
@@ -62,9 +69,12 @@ class Reconciler {
   uint64_t confirmed_map_version_ = 0;
   bool has_deferred_replicas_ = false;
   bool is_compaction_started_ = false;
+  bool may_open_new_sole_voters_ = components_.directories.has_held_replicas();
+  uint64_t unbootstrapped_shard_count_ = 0;
   std::set<ShardId> changing_shards_;
   std::set<ShardId> retained_shards_;
-  Notifier map_confirmed_;
+  Notifier apply_requested_;
+  Notifier map_applied_;
   TaskScope tasks_;
 };
 

@@ -299,8 +299,8 @@ class RaftCore {
   // True if this replica has no vote and no leader, so that the voters may all have lost their
   // logs.
   bool IsOrphaned() const;
-  bool MustFoundGroup() const;
-  void FoundGroup();
+  bool MustBootstrapGroup() const;
+  void BootstrapGroup();
   RaftEligibility GetEligibility() const;
   RaftEligibility GetEligibilityDuringRecovery() const;
   bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_.position; }

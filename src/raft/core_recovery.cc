@@ -77,7 +77,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryRespon
 }
 
 void RaftCore::FinishRecoveryIfComplete() {
-  if (!recovery_ || !recovery_->IsComplete(memberships_, disk_condition()) || MustFoundGroup())
+  if (!recovery_ || !recovery_->IsComplete(memberships_, disk_condition()) || MustBootstrapGroup())
     return;
   const uint64_t highest_term = recovery_->highest_term();
   const bool is_loss_counted =
@@ -95,7 +95,7 @@ void RaftCore::CountDataLoss(uint64_t highest_term, bool is_accepted) {
 }
 
 bool RaftCore::HasLostMajority() const {
-  return MustFoundGroup() ||
+  return MustBootstrapGroup() ||
          (recovery_ && recovery_->HasLostMajority(memberships_, disk_condition()));
 }
 
@@ -104,17 +104,18 @@ bool RaftCore::IsOrphaned() const {
          ContainsNode(context_.GetPlacement().assigned_nodes, self_);
 }
 
-bool RaftCore::MustFoundGroup() const {
-  return recovery_ && !leader_ && recovery_->MustFoundGroup(memberships_, log_.GetLastPosition());
+bool RaftCore::MustBootstrapGroup() const {
+  return recovery_ && !leader_ &&
+         recovery_->MustBootstrapGroup(memberships_, log_.GetLastPosition());
 }
 
-void RaftCore::FoundGroup() {
+void RaftCore::BootstrapGroup() {
   AppendTermRecord();
-  const RaftMembership founded{.position = {.term = term(), .index = log_.GetLastIndex() + 1},
-                               .voters = {self_}};
+  const RaftMembership sole_voter{.position = {.term = term(), .index = log_.GetLastIndex() + 1},
+                                  .voters = {self_}};
   AppendEntry(
-      {.term = term(), .type = RaftEntryType::kMembership, .command = EncodeToBuffer(founded)});
-  AdvanceCommitIndex(founded.position.index);
+      {.term = term(), .type = RaftEntryType::kMembership, .command = EncodeToBuffer(sole_voter)});
+  AdvanceCommitIndex(sole_voter.position.index);
 }
 
 RaftEligibility RaftCore::GetEligibility() const {
@@ -144,7 +145,7 @@ bool RaftCore::CanConfirmDisk() const {
 }
 
 bool RaftCore::WouldConfirmationLoseData() const {
-  return has_forked_ || MustFoundGroup() ||
+  return has_forked_ || MustBootstrapGroup() ||
          (CanConfirmDisk() &&
           (disk_condition() != RaftDiskCondition::kIntact || IsRecoveringFromRestore()));
 }
@@ -163,9 +164,9 @@ bool RaftCore::ConfirmDisk() {
     return true;
   }
   const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
-  const bool must_found_group = MustFoundGroup();
+  const bool must_bootstrap_group = MustBootstrapGroup();
   if (WouldConfirmationLoseData()) CountDataLoss(highest_term, /*is_accepted=*/true);
-  if (must_found_group) FoundGroup();
+  if (must_bootstrap_group) BootstrapGroup();
   // The peers that did respond still protect their entries.
   FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});
   return true;

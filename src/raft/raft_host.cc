@@ -153,8 +153,8 @@ class RaftHostImpl final : public RaftHost {
     LoopGroups& loop = SelectLoop(!initial_voters.empty() && initial_voters[0] == options_.node);
     RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, initial_voters));
     RaftDiskCondition& condition = stored.state.hard_state.disk_condition;
-    if ((options_.has_held_replicas || are_groups_founded_) && !initial_voters.empty() &&
-        !stored_groups_.contains(shard) && condition == RaftDiskCondition::kEmpty) {
+    if (has_held_replicas_ && !initial_voters.empty() && !stored_groups_.contains(shard) &&
+        condition == RaftDiskCondition::kEmpty) {
       condition = RaftDiskCondition::kDamaged;
     }
     stored_groups_.insert(shard);
@@ -169,7 +169,7 @@ class RaftHostImpl final : public RaftHost {
     co_return Status();
   }
 
-  void RecordGroupsFounded() override { are_groups_founded_ = true; }
+  void RecordLostReplicas() override { has_held_replicas_ = true; }
 
   Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) override {
     ShardRouter& router = loops_.front()->services->router;
@@ -409,7 +409,7 @@ class RaftHostImpl final : public RaftHost {
   const RaftHostOptions options_;
   std::set<ShardId> stored_groups_;
   std::map<ShardId, OpenGroupState> open_groups_;
-  bool are_groups_founded_ = false;
+  bool has_held_replicas_ = options_.has_held_replicas;
   size_t leader_count_ = 0;
   size_t follower_count_ = 0;
   uint64_t checkpoint_count_ = 0;

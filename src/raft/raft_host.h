@@ -17,7 +17,7 @@ struct RaftHostOptions {
   NodeId node;
   std::string log_directory;  // Created if absent.
   // The node has run before. A group of which it is an initial voter, and which the store lacks,
-  // has then lost this replica, and is not founded again.
+  // has then lost this replica, and is not bootstrapped again.
   bool has_held_replicas = false;
   // The disk is known to be a restored copy. If false, it may still be one.
   bool has_restored_disk = false;
@@ -85,8 +85,9 @@ class RaftHost {
   // leader has or will have this node as a member. Fails with kAlreadyExists if it is open.
   virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                                  StateMachineFactory factory) = 0;
-  // Every group has run before. Later calls of OpenGroup act as with `has_held_replicas`.
-  virtual void RecordGroupsFounded() = 0;
+  // The operator has stated that this node's earlier replicas are lost. Later calls of OpenGroup
+  // act as with `has_held_replicas`.
+  virtual void RecordLostReplicas() = 0;
   // Succeeds if a leader of `shard` confirms that this node is no voter, and that its log has every
   // entry that the stored replica has committed, or that the operator has accepted their loss. An
   // open replica whose log has forked from the leader's stops. A round trip is added to `deadline`.

@@ -128,7 +128,7 @@ bool RaftRecovery::HasRestoredMajority(const RaftMemberships& local) const {
   });
 }
 
-bool RaftRecovery::MustFoundGroup(const RaftMemberships& local, RaftPosition last) const {
+bool RaftRecovery::MustBootstrapGroup(const RaftMemberships& local, RaftPosition last) const {
   if (local.latest.HasVoter(self_) || !ContainsNode(placement_.assigned_nodes, self_)) return false;
   const bool has_voter_responded = std::ranges::any_of(responses_, [](const auto& entry) {
     const auto& [node, response] = entry;

@@ -55,7 +55,7 @@ class RaftRecovery {
   // True if a majority of the voters has recognized a restore.
   bool HasRestoredMajority(const RaftMemberships& local) const;
   // True if no assigned node has a log in which it votes, and this one has the most recent log.
-  bool MustFoundGroup(const RaftMemberships& local, RaftPosition last) const;
+  bool MustBootstrapGroup(const RaftMemberships& local, RaftPosition last) const;
   // The silent nodes to which the group may have moved since `local`. Its voters would then be a
   // quorum without the current ones.
   std::vector<NodeId> ListSilentSuccessors(const RaftMemberships& local) const;

@@ -40,25 +40,26 @@ constexpr auto MakeChecks() {
 }
 
 constexpr auto kChecks = MakeChecks<
-    AddNodeRequest, metadata::AllocateSerialsRequest, AuditShardRequest, CheckPlacementRequest,
-    CollectChunksRequest, CommitRequest, CompactNodeRequest, ConfirmCopiesRequest,
-    ConfirmDiskRequest, UnregisterRequest, EvictJournalRequest, ExecuteRequest,
-    FindChunkUsersRequest, FindEntriesRequest, ForgetJournalRequest, GetChunkNodeStatisticsRequest,
-    GetChunkShardStatisticsRequest, GetChunkSpaceRequest, GetControlStatusRequest,
-    GetExtentsRequest, GetHostStatusRequest, GetInodeRequest, GetMetadataStatisticsRequest,
-    GetNodeReportRequest, metadata::GetParentRequest, GetShardMapRequest, HoldGcRequest,
-    InspectInodesRequest, InvalidateRequest, ListChunkIndexRequest, ListDirectoriesRequest,
-    ListJournalsRequest, ListReplicaRecordsRequest, LocateChunksRequest, LookupChunksRequest,
-    LookupRequest, MoveLeaderRequest, RecordLossRequest, OfferRequest, PrepareRequest,
-    ProbePeersRequest, ProbeRequest, PingHostRequest, PullDeltasRequest, PullRecountRequest,
-    QueryHostsRequest, QueryOpenInodesRequest, RaftBulkRequest, RaftControlRequest,
-    RaftNodeHeartbeatRequest, RaftSnapshotPageRequest, ReadChunksRequest, ReadDirectoryRequest,
-    ReapOrphansRequest, RecallRequest, RechunkFilesRequest, RegisterRequest, RemoveNodeRequest,
-    RenewLeaseRequest, metadata::ResolveEntryRequest, metadata::ResolveRequest,
-    RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
-    SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
-    RaftDigestRequest, RaftDiscardRequest, RaftHistoryRequest, RaftMarkVerifiedRequest,
-    AnnounceStopRequest, InspectEntriesRequest, ListOtherMountsRequest, DropRetainedFilesRequest>();
+    AddNodeRequest, metadata::AllocateSerialsRequest, AuditShardRequest, BootstrapRequest,
+    CheckPlacementRequest, CollectChunksRequest, CommitRequest, CompactNodeRequest,
+    ConfirmCopiesRequest, ConfirmDiskRequest, UnregisterRequest, EvictJournalRequest,
+    ExecuteRequest, FindChunkUsersRequest, FindEntriesRequest, ForgetJournalRequest,
+    GetChunkNodeStatisticsRequest, GetChunkShardStatisticsRequest, GetChunkSpaceRequest,
+    GetControlStatusRequest, GetExtentsRequest, GetHostStatusRequest, GetInodeRequest,
+    GetMetadataStatisticsRequest, GetNodeReportRequest, metadata::GetParentRequest,
+    GetShardMapRequest, HoldGcRequest, InspectInodesRequest, InvalidateRequest,
+    ListChunkIndexRequest, ListDirectoriesRequest, ListJournalsRequest, ListReplicaRecordsRequest,
+    LocateChunksRequest, LookupChunksRequest, LookupRequest, MoveLeaderRequest, RecordLossRequest,
+    OfferRequest, PrepareRequest, ProbePeersRequest, ProbeRequest, PingHostRequest,
+    PullDeltasRequest, PullRecountRequest, QueryHostsRequest, QueryOpenInodesRequest,
+    RaftBulkRequest, RaftControlRequest, RaftNodeHeartbeatRequest, RaftSnapshotPageRequest,
+    ReadChunksRequest, ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest,
+    RegisterRequest, RemoveNodeRequest, RenewLeaseRequest, metadata::ResolveEntryRequest,
+    metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest, SealRequest,
+    SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
+    metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
+    RaftHistoryRequest, RaftMarkVerifiedRequest, AnnounceStopRequest, InspectEntriesRequest,
+    ListOtherMountsRequest, DropRetainedFilesRequest>();
 
 }  // namespace
 

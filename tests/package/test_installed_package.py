@@ -46,6 +46,7 @@ def pool():
     run_shell("hivefs init /root/pool --node n1=127.0.0.1:7400 --replicas 1")
     shutil.copytree("/root/pool/config/n1", "/etc/hivefs")
     run_shell("systemctl enable --now hivefs-node")
+    run_shell(f"hivefs bootstrap {ADMIN_FLAG}")
     run_shell(f"until hivefs status --check {ADMIN_FLAG}; do sleep 1; done")
     run_shell(f"hivefs host add render-1 {ADMIN_FLAG}")
     shutil.copytree("/root/pool/config/render-1", "/etc/hivefs", dirs_exist_ok=True)

@@ -19,6 +19,8 @@ Task<Status> SimulatedNode::RunStartup() {
   auto node = HIVEFS_CO_TRY(co_await Node::Start(process(), options_));
   node_ = &process().Own(std::move(node));
   const absl::Cleanup forget_node = [this] { node_ = nullptr; };
+  if (!is_bootstrapped_) co_await node_->BootstrapShards();
+  is_bootstrapped_ = true;
   co_await SleepUntil(kNoDeadline);
   co_return Status();
 }

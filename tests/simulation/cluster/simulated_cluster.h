@@ -45,6 +45,7 @@ class SimulatedNode final : public SimulatedDaemon {
 
   NodeOptions options_;
   Node* node_ = nullptr;
+  bool is_bootstrapped_ = false;  // The operator repeats `hivefs bootstrap` until it succeeds.
 };
 
 class SimulatedHost final : public SimulatedDaemon {

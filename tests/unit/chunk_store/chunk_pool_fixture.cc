@@ -6,6 +6,7 @@
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "protocol/references.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
@@ -27,6 +28,9 @@ void ChunkPoolTest::StartPool(const ChunkPoolOptions& options) {
   }
   map_ = TakeValue(CreateInitialShardMap(layout));
   for (size_t index = 0; index < nodes_.size(); ++index) StartNode(index);
+  if (options.replica_count == 1) {
+    ASSERT_OK(CollectValues(Await(CallNodes(*endpoint_, map_.nodes, BootstrapRequest{}))).status());
+  }
   router_ = ShardRouter::Create(*endpoint_, map_);
   uploader_ = std::make_unique<ChunkUploader>(environment_, *router_);
   fetcher_ = std::make_unique<ChunkFetcher>(environment_, *router_);
