@@ -102,16 +102,24 @@ Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role
   return WriteMemberFiles(admin, name, role, std::move(settings), root_directory);
 }
 
-std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& map) {
+std::optional<ShardMap> FindLatestSeedMap(const Config& admin) {
+  std::optional<ShardMap> latest;
   std::error_code error;
   for (const auto& entry :
        std::filesystem::directory_iterator(GetMemberDirectory(admin, ""), error)) {
     const Result<std::string> content = ReadFileContents(entry.path() / "pool.map");
-    const Result<ShardMap> seed = content.ok() ? DecodeShardMapFile(*content) : content.status();
-    if (seed.ok() && seed->pool == map.pool && seed->last_node_id > map.last_node_id)
-      return entry.path().filename();
+    Result<ShardMap> seed = content.ok() ? DecodeShardMapFile(*content) : content.status();
+    if (seed.ok() && (!latest || seed->last_node_id > latest->last_node_id))
+      latest = *std::move(seed);
   }
-  return std::nullopt;
+  return latest;
+}
+
+std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& map) {
+  const std::optional<ShardMap> seed = FindLatestSeedMap(admin);
+  if (!seed || seed->pool != map.pool || seed->last_node_id <= map.last_node_id)
+    return std::nullopt;
+  return seed->GetNodeName(seed->last_node_id);
 }
 
 Result<std::string> ReadAuthority(const Config& admin) {

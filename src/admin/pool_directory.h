@@ -38,6 +38,9 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
                               Config settings, const std::string& root_directory = {});
 
+// Returns the map with the highest last_node_id that `init` or `node add` has written for a node of
+// the pool directory.
+std::optional<ShardMap> FindLatestSeedMap(const Config& admin);
 // Returns the name of a node in the pool directory whose id `map` has not issued, as after a
 // restore.
 std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& map);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "admin/pool_directory.h"
 #include "admin/status_output.h"
 #include "cli/node_run_command.h"
@@ -53,6 +55,28 @@ Task<Status> CheckNoLaterNode(ShardRouter& router, const Config& admin) {
       "the later nodes, or give up their history with `hivefs node confirm-disk {} "
       "--accept-data-loss` and repeat this once `data_lost` has ended",
       *name, placement.map.nodes.front().name);
+}
+
+// Several nodes are usually added before any of them starts. So the majority excludes the silent
+// nodes that had no replica at the previous `node add`, by the pool directory's record.
+Task<bool> HasMajorityOfStartedNodes(ShardRouter& router, std::string config_path) {
+  const Result<Config> admin = LoadConfig(config_path);
+  const std::optional<ShardMap> seed = admin.ok() ? FindLatestSeedMap(*admin) : std::nullopt;
+  if (!seed) co_return false;
+  std::vector<NodeInfo> nodes;
+  for (const std::string& address : admin->node_addresses) nodes.push_back({.address = address});
+  const auto replies = co_await CallNodes(router.GetEndpoint(), nodes, GetShardMapRequest{},
+                                          GetTime() + kPoolConnectTimeout);
+  std::set<std::string> new_addresses;
+  for (const NodeInfo& node : seed->nodes) {
+    const auto has_replica = [&](const ShardInfo* shard) { return shard->HasReplicaOn(node.id); };
+    if (std::ranges::none_of(seed->ListShards(), has_replica)) new_addresses.insert(node.address);
+  }
+  size_t silent_count = 0;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!replies[index].ok() && !new_addresses.contains(nodes[index].address)) ++silent_count;
+  }
+  co_return std::cmp_greater(std::ranges::count_if(replies, &Result<ShardMap>::ok), silent_count);
 }
 
 Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
@@ -119,7 +143,7 @@ void AddNodeCommand(CLI::App& program) {
 
   CLI::App& add = AddCommand(node, "add", "Add a node, and write its configuration and credential",
                              "n4=10.0.3.1:7400@rack4");
-  NodeArguments& add_arguments = SetPoolAction(add, AddNode);
+  NodeArguments& add_arguments = SetPoolAction(add, AddNode, HasMajorityOfStartedNodes);
   add.add_option("NODE", add_arguments.node, "[NAME=]HOST:PORT[@RACK]")->required();
   AddDataDirectoryOption(add, add_arguments.data_directories);
 

@@ -70,14 +70,14 @@ Status RunInEnvironment(const Config& config,
 
 Status RunWithPool(const std::string& config_path,
                    const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
-                   Duration connect_timeout) {
+                   Duration connect_timeout, Status* minority_error) {
   const Config config = HIVEFS_TRY(LoadConfig(config_path));
   // A command reports unreachable nodes in its own output.
   if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
   return RunInEnvironment(config, [&](Environment& environment) -> Task<Status> {
     const auto endpoint = RpcEndpoint::Create(environment);
     const auto router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
-        *endpoint, config.node_addresses, GetTime() + connect_timeout));
+        *endpoint, config.node_addresses, GetTime() + connect_timeout, minority_error));
     co_return co_await main(environment, *router);
   });
 }

@@ -26,10 +26,14 @@ Status RunInEnvironment(const Config& config,
                         const std::function<Task<Status>(LinuxEnvironment&)>& main,
                         size_t network_loop_count = 0);
 
-// The same, with a router that is connected to the pool.
+inline constexpr Duration kPoolConnectTimeout = 3s;
+
+// Runs `main` with a router that is connected to the pool. See ShardRouter::Connect for
+// `minority_error`.
 Status RunWithPool(const std::string& config_path,
                    const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
-                   Duration connect_timeout = 3s);
+                   Duration connect_timeout = kPoolConnectTimeout,
+                   Status* minority_error = nullptr);
 
 // Forks; call it before any thread exists. Only the child returns. The parent exits with status 0
 // at the child's NotifyReady, or else with the child's status. The child keeps the standard streams

@@ -14,11 +14,20 @@ struct StatusArguments {
 
 Status PrintStatus(const StatusArguments& arguments) {
   PoolStatus status;
+  // The command must describe an outage, so it needs no majority, and reports a missing one.
+  Status minority_error;
+  const auto collect_status = [&](Environment&, ShardRouter& router) -> Task<Status> {
+    status = co_await CollectPoolStatus(router);
+    co_return Status();
+  };
   const Status connected =
-      RunWithPool(arguments.config_path, [&](Environment&, ShardRouter& router) -> Task<Status> {
-        status = co_await CollectPoolStatus(router);
-        co_return Status();
-      });
+      RunWithPool(arguments.config_path, collect_status, kPoolConnectTimeout, &minority_error);
+  if (!minority_error.ok()) {
+    status.health = std::max(status.health, PoolHealth::kDegraded);
+    status.warnings.push_back(
+        {"minority_answered", PoolHealth::kDegraded, minority_error.message(),
+         "Until then no host can mount with this list, and other commands need --allow-minority."});
+  }
   if (connected.code() == ErrorCode::kUnavailable && arguments.use_json) {
     status.health = PoolHealth::kUnavailable;
     status.warnings = {

@@ -54,11 +54,14 @@ Task<Result<ShardMap>> FetchFirstMap(RpcEndpoint& endpoint, std::vector<std::str
 
 using RevocationTimes = std::map<std::string, Timestamp>;
 
-// Adds to `times` the revocations that a majority of `addresses` knows, or else all that answer.
-Task<> CollectRevocations(RpcEndpoint& endpoint, std::vector<std::string> addresses,
-                          RevocationTimes* times) {
-  size_t answer_count = 0;
+// Adds to `times` the revocations that a majority of `addresses` knows. If fewer answer, it adds
+// theirs and fails, with the code of a refusal if no retry can succeed.
+Task<Status> CollectRevocations(RpcEndpoint& endpoint, std::vector<std::string> addresses,
+                                RevocationTimes* times) {
+  std::vector<std::string> missing_addresses = addresses;
+  std::vector<Status> refusals;
   size_t finished_count = 0;
+  const auto has_majority = [&] { return 2 * missing_addresses.size() < addresses.size(); };
   const Promise<Unit> finished;
   TaskScope tasks;
   for (const std::string& address : addresses) {
@@ -67,13 +70,22 @@ Task<> CollectRevocations(RpcEndpoint& endpoint, std::vector<std::string> addres
       if (map.ok()) {
         for (const auto& [key, time] : map->revocation_times)
           (*times)[key] = std::max((*times)[key], time);
-        ++answer_count;
+        std::erase(missing_addresses, address);
+      } else if (IsConnectionRefusal(map.status())) {
+        refusals.push_back(map.status());
       }
-      if (++finished_count == addresses.size() || 2 * answer_count > addresses.size())
-        finished.SetValue();
+      if (++finished_count == addresses.size() || has_majority()) finished.SetValue();
     });
   }
   co_await AwaitFor(kRevocationFetchTimeout, finished.GetFuture());
+  if (has_majority()) co_return Status();
+  if (2 * refusals.size() >= addresses.size()) co_return refusals.front();
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "only {} of the {} configured nodes answer, so they may be revoked ones; start "
+      "{}, or update `nodes` in the configuration if they have left the pool",
+      addresses.size() - missing_addresses.size(), addresses.size(),
+      fmt::join(missing_addresses, ", "));
 }
 
 }  // namespace
@@ -166,15 +178,22 @@ Task<> ShardMapCache::RefreshMap() {
 }
 
 Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
-                                     TimePoint deadline) {
+                                     TimePoint deadline, Status* minority_error) {
   ShardMap map = HIVEFS_CO_TRY(co_await FetchFirstMap(endpoint, addresses, deadline));
+  // A revoked node could list any nodes, so only a majority of the configured ones is evidence.
+  RevocationTimes times;
+  Status majority = co_await CollectRevocations(endpoint, addresses, &times);
+  if (minority_error != nullptr) *minority_error = std::exchange(majority, {});
+  while (majority.code() == ErrorCode::kUnavailable && GetTime() < deadline) {
+    co_await SleepFor(2 * kMapFetchStagger);
+    majority = co_await CollectRevocations(endpoint, addresses, &times);
+  }
+  HIVEFS_CO_TRY(majority);
+  // The configured nodes may have been removed before a revocation.
   std::vector<std::string> node_addresses;
   std::ranges::transform(map.nodes, std::back_inserter(node_addresses), &NodeInfo::address);
-  // A revoked node could list any nodes, so the configured ones are counted separately.
-  RevocationTimes times;
-  co_await CollectRevocations(endpoint, addresses, &times);
   if (!std::ranges::is_permutation(addresses, node_addresses))
-    co_await CollectRevocations(endpoint, node_addresses, &times);
+    std::ignore = co_await CollectRevocations(endpoint, node_addresses, &times);
   if (times.empty()) co_return map;
   endpoint.SetRevocationTimes(std::move(times));
   co_return co_await FetchFirstMap(endpoint, addresses,

@@ -44,8 +44,9 @@ class ShardMapCache {
 };
 
 // Asks all `addresses`, with staggered starts, until one answers or all have refused. The answer of
-// a node counts only if the other nodes know of no revocation of its credential.
+// a node counts only if a majority of `addresses` answers too, and knows of no revocation of its
+// credential. See ShardRouter::Connect for `minority_error`.
 Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
-                                     TimePoint deadline);
+                                     TimePoint deadline, Status* minority_error);
 
 }  // namespace hivefs

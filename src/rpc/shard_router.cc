@@ -223,10 +223,12 @@ std::unique_ptr<ShardRouter> ShardRouter::Create(RpcEndpoint& endpoint, ShardMap
 
 Task<Result<std::unique_ptr<ShardRouter>>> ShardRouter::Connect(RpcEndpoint& endpoint,
                                                                 std::vector<std::string> addresses,
-                                                                TimePoint deadline) {
+                                                                TimePoint deadline,
+                                                                Status* minority_error) {
   if (addresses.empty())
     co_return Status(ErrorCode::kInvalidArgument, "no node address is configured");
-  ShardMap map = HIVEFS_CO_TRY(co_await FetchShardMap(endpoint, addresses, deadline));
+  ShardMap map =
+      HIVEFS_CO_TRY(co_await FetchShardMap(endpoint, addresses, deadline, minority_error));
   co_return std::make_unique<CachingShardRouter>(endpoint, std::move(map), std::move(addresses));
 }
 

@@ -15,9 +15,12 @@ class ShardRouter {
  public:
   static std::unique_ptr<ShardRouter> Create(RpcEndpoint& endpoint, ShardMap initial_map);
   // Fetches the map from any of `addresses`. An error names each address and its failure.
+  // A majority of `addresses` must answer, because a revoked node hides its revocation. With
+  // `minority_error`, one answer suffices, and the error for a missing majority is stored there.
   static Task<Result<std::unique_ptr<ShardRouter>>> Connect(RpcEndpoint& endpoint,
                                                             std::vector<std::string> addresses,
-                                                            TimePoint deadline);
+                                                            TimePoint deadline,
+                                                            Status* minority_error = nullptr);
   virtual ~ShardRouter() = default;
 
   virtual RpcEndpoint& GetEndpoint() = 0;

@@ -27,8 +27,8 @@ class ShardRouterTest : public SimulationTest {
  protected:
   ShardRouterTest() : SimulationTest(1, {.role = Role::kHost}) {
     for (int index = 0; index < 3; ++index) AddNode();
-    router_ = TakeValue(
-        Await(ShardRouter::Connect(*endpoint_, {"absent:1", "node-1:1"}, GetTime() + 1s)));
+    router_ = TakeValue(Await(
+        ShardRouter::Connect(*endpoint_, {"absent:1", "node-1:1", "node-2:1"}, GetTime() + 1s)));
   }
 
   void AddNode() {

@@ -1,0 +1,48 @@
+"""A new process must not take its shard map from a node whose credential is revoked."""
+
+import shutil
+
+import pytest
+
+from harness.commands import run_hivefs
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=1, metadata_shards=1, chunk_shards=1)
+
+
+def test_a_new_process_that_reaches_only_a_revoked_node_takes_no_map(cluster, tmp_path):
+    credential = cluster.get_config_path("node-0").with_suffix(".pem")
+    renewed = shutil.copy(credential, tmp_path / "renewed.pem")
+    cluster.run_admin("credential", "renew", renewed)
+    cluster.kill("host-0", "node-0")
+    cluster.run_admin("credential", "revoke-older", renewed)
+    cluster.kill("node-*")
+    cluster.start("node-0")
+    result = cluster.run_admin("node", "list", check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "only 1 of the 3 configured nodes" in result.stderr
+    assert "--allow-minority" in result.stderr
+
+    (tmp_path / "mount").mkdir()
+    flags = ["--config", cluster.get_config_path("host-0"), "--connect-timeout=1s", "-f"]
+    result = run_hivefs("mount", tmp_path / "mount", *flags, check=False, timeout=20)
+    assert "only 1 of the 3 configured nodes" in result.stderr
+
+
+def test_an_operator_can_inspect_a_minority(cluster):
+    cluster.kill("host-0", "node-1", "node-2")
+    assert "node-1" in cluster.run_admin("node", "list", "--allow-minority").stdout
+    status = cluster.query_admin("status")
+    assert status["health"] == "unavailable"
+    assert {"minority_answered", "node_down"} <= {entry["code"] for entry in status["warnings"]}
+
+
+def test_nodes_are_added_before_any_of_them_starts(cluster):
+    address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
+    for index in range(5):
+        cluster.run_admin("node", "add", f"new-{index}={address}:{18000 + index}")
+    cluster.kill("host-0", "node-1", "node-2")
+    result = cluster.run_admin("node", "add", f"last={address}:18010", check=False)
+    assert "only 1 of the 8 configured nodes" in result.stderr
