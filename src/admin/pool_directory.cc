@@ -1,6 +1,7 @@
 #include "admin/pool_directory.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <filesystem>
 #include <random>
@@ -12,6 +13,8 @@
 
 namespace hivefs {
 namespace {
+
+constexpr const char* kLastNodeIdName = "/last-node-id";
 
 Result<Config> WriteMemberFiles(const Config& admin, const std::string& name, Role role,
                                 Config config, const std::string& root_directory) {
@@ -99,7 +102,32 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
                               Config settings, const std::string& root_directory) {
   settings.node_addresses = admin.node_addresses;
+  // It is no key of host.toml, because a level 0 mount refuses an unknown key.
+  if (const std::optional<ShardMap> seed = FindLatestSeedMap(admin)) {
+    const std::string directory = GetMemberDirectory(admin, name);
+    HIVEFS_TRY(CreateLocalDirectories(directory));
+    HIVEFS_TRY(ReplaceFileContents(
+        directory + kLastNodeIdName,
+        fmt::format("{:016x} {}\n", seed->pool.value, seed->last_node_id), 0644));
+  }
   return WriteMemberFiles(admin, name, role, std::move(settings), root_directory);
+}
+
+Result<std::map<PoolId, NodeId>> LoadLastNodeIds(const Config& host) {
+  const std::string path = GetParentPath(host.path) + kLastNodeIdName;
+  if (!PathExists(path)) return std::map<PoolId, NodeId>();
+  const std::string content = HIVEFS_TRY(ReadFileContents(path));
+  const std::pair<std::string, std::string> words = absl::StrSplit(content, ' ');
+  PoolId pool;
+  NodeId id;
+  if (!absl::SimpleHexAtoi(words.first, &pool.value) ||
+      !absl::SimpleAtoi(words.second, &id.value)) {
+    return MakeError(ErrorCode::kCorruption,
+                     "{} does not contain a pool id and a node id; copy it again from the pool "
+                     "directory, or remove it",
+                     path);
+  }
+  return std::map<PoolId, NodeId>{{pool, id}};
 }
 
 std::optional<ShardMap> FindLatestSeedMap(const Config& admin) {

@@ -4,7 +4,7 @@
 //
 //   admin.toml, admin.pem, authority.pem
 //   config/NAME/node.toml, node.pem, pool.map
-//   config/NAME/host.toml, host.pem
+//   config/NAME/host.toml, host.pem, last-node-id
 
 #include <string>
 
@@ -37,6 +37,10 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
                               Config settings, const std::string& root_directory = {});
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
                               Config settings, const std::string& root_directory = {});
+
+// Reads the file that WriteHostFiles writes beside a host's configuration. The result is empty if
+// there is none.
+Result<std::map<PoolId, NodeId>> LoadLastNodeIds(const Config& host);
 
 // Returns the map with the highest last_node_id that `init` or `node add` has written for a node of
 // the pool directory.

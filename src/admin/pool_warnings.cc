@@ -179,6 +179,14 @@ void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
        "confirm-disk NAME --accept-data-loss`."});
 }
 
+void CheckHostRecords(const PoolStatus& status, Warnings& warnings) {
+  const auto has_heard_later_id = [&](const auto& entry) {
+    return entry.second.hosts_last_node_id.value_or(NodeId{}) > status.map.last_node_id;
+  };
+  if (std::ranges::any_of(status.reports, has_heard_later_id))
+    warnings.push_back(DescribeRestoreBeforeGrowth("a host"));
+}
+
 void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
   for (const auto& [node, report] : reports) {
     for (const RaftReplicaStatus& replica : report.replicas) {
@@ -470,6 +478,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckStoppedNodes(status, warnings);
   CheckSlowNodes(status, warnings);
   CheckBootstrap(status, warnings);
+  CheckHostRecords(status, warnings);
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
   CheckForks(status, warnings);
@@ -512,6 +521,15 @@ bool HasFullRedundancy(const PoolStatus& status) {
 bool CanStopNode(const PoolStatus& status) {
   return HasFullRedundancy(status) &&
          std::ranges::count(status.warnings, "link_down", &PoolWarning::code) == 0;
+}
+
+PoolWarning DescribeRestoreBeforeGrowth(std::string_view source) {
+  return {"later_nodes_missing", PoolHealth::kUnavailable,
+          fmt::format("{} knows a later node id than the nodes that answer, so they were restored "
+                      "from before the pool grew, and hosts that know of the growth wait",
+                      source),
+          "Start the later nodes, or give up their history with `hivefs node confirm-disk NAME "
+          "--accept-data-loss`."};
 }
 
 PoolWarning DescribeBlockedMove(std::string_view node_name) {

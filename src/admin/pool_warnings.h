@@ -12,6 +12,8 @@ bool HasFullRedundancy(const PoolStatus& status);
 bool CanStopNode(const PoolStatus& status);
 // The warning for a node that FindNodeBlockingMove returns.
 PoolWarning DescribeBlockedMove(std::string_view node_name);
+// `source` has a higher ShardMap::last_node_id than the pool.
+PoolWarning DescribeRestoreBeforeGrowth(std::string_view source);
 std::string FormatWarnings(const std::vector<PoolWarning>& warnings);
 
 }  // namespace hivefs

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "admin/pool_directory.h"
 #include "async/wait.h"
 #include "cli/command.h"
 #include "cli/http_server.h"
@@ -101,6 +102,7 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
                      config.credential_path, GetRoleName(identity.role));
   }
   FilesystemOptions options{.node_addresses = config.node_addresses,
+                            .last_node_ids = HIVEFS_TRY(LoadLastNodeIds(config)),
                             .detects_journal_copies = true,
                             .stop_timeout = arguments.stop_timeout.value_or(kDefaultStopTimeout)};
   std::string path =

@@ -1,3 +1,4 @@
+#include "admin/pool_directory.h"
 #include "admin/pool_warnings.h"
 #include "admin/status_output.h"
 #include "cli/pool_command.h"
@@ -17,7 +18,16 @@ Status PrintStatus(const StatusArguments& arguments) {
   // The command must describe an outage, so it needs no majority, and reports a missing one.
   Status minority_error;
   const auto collect_status = [&](Environment&, ShardRouter& router) -> Task<Status> {
+    // It is read first, so that a concurrent `node add` is no restore.
+    const std::optional<ShardMap> seed =
+        FindLatestSeedMap(HIVEFS_CO_TRY(LoadConfig(arguments.config_path)));
     status = co_await CollectPoolStatus(router);
+    if (seed && seed->pool == status.map.pool && seed->last_node_id > status.map.last_node_id) {
+      const PoolWarning warning = DescribeRestoreBeforeGrowth("the pool directory");
+      if (std::ranges::count(status.warnings, warning.code, &PoolWarning::code) == 0)
+        status.warnings.insert(status.warnings.begin(), warning);
+      status.health = warning.health;
+    }
     co_return Status();
   };
   const Status connected =

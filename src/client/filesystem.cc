@@ -3,6 +3,7 @@
 #include "client/filesystem.h"
 
 #include "client/host_components.h"
+#include "client/recovery/pool_growth.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -26,9 +27,14 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
       .detects_journal_copies = options.detects_journal_copies};
   std::unique_ptr<RecordPipeline> pipeline =
       HIVEFS_CO_TRY(co_await RecordPipeline::Open(environment, *router, pipeline_options));
+  const NodeId last_node_id = std::max(pipeline->journal().GetLastNodeId(),
+                                       options.last_node_ids[router->GetShardMap()->pool]);
+  HIVEFS_CO_TRY(co_await WaitForLastNodeId(*router, last_node_id, options.node_addresses,
+                                           GetTime() + options.connect_timeout));
   std::unique_ptr<HostComponents> host(
       new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
                           std::move(pipeline)}});
+  host->tasks.Spawn(RecordLastNodeIds(*host->context.router, host->context.pipeline->journal()));
   HIVEFS_CO_TRY(co_await host->supervisor.Start());
   co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));

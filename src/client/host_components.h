@@ -36,6 +36,7 @@ struct HostComponents {
   uint64_t loss_count = 0;
   uint64_t operation_count = 0;
   std::unique_ptr<HandlerRegistration> status_handler;
+  TaskScope tasks;
 
   Result<OpenFilePointer> GetUsableFile(FileHandleId handle) {
     OpenFilePointer file = HIVEFS_TRY(handles.GetFile(handle));

@@ -32,6 +32,7 @@ struct NodeReport {
   Extension<std::vector<ShardId>> retained_shards;  // Absent if there is none.
   // The shards that await BootstrapRequest: the node is their only voter, and has no trace of them.
   Extension<uint64_t> unbootstrapped_shard_count;
+  Extension<NodeId> hosts_last_node_id;  // See RpcGrowthCheck::heard_id.
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;

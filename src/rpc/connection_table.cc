@@ -97,6 +97,23 @@ void RpcConnectionTable::SetRequiredLevels(FeatureLevels levels) {
   }
 }
 
+// An open connection stays: its hello may be old, and a restore ends the node's process.
+void RpcConnectionTable::SetLastNodeId(NodeId last_node_id, bool has_sole_control_voter) {
+  const MutexLock lock(mutex_);
+  growth_check_.RecordMap(last_node_id, has_sole_control_voter);
+}
+
+void RpcConnectionTable::RequireLastNodeId(NodeId last_node_id) {
+  const MutexLock lock(mutex_);
+  growth_check_.RequireLastNodeId(last_node_id);
+  CloseOutdatedConnections();
+}
+
+NodeId RpcConnectionTable::GetHostsLastNodeId() {
+  const MutexLock lock(mutex_);
+  return growth_check_.heard_id();
+}
+
 void RpcConnectionTable::SetNodeAddresses(std::vector<std::string> addresses) {
   const MutexLock lock(mutex_);
   node_addresses_ = std::move(addresses);
@@ -192,13 +209,22 @@ void RpcConnectionTable::CloseAll() {
   for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
 }
 
-Hello RpcConnectionTable::CreateHello() { return {.level = kNewestLevel}; }
+Hello RpcConnectionTable::CreateHello() {
+  const MutexLock lock(mutex_);
+  return {.level = kNewestLevel, .last_node_id = growth_check_.known_id()};
+}
 
 Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
   const MutexLock lock(mutex_);
   if (is_closed_) return MakeShutdownError();
   HIVEFS_TRY(CheckRevocation(connection));
   HIVEFS_TRY(CheckPeerLevel(connection));
+  if (const std::optional<Hello>& hello = connection.peer_hello()) {
+    const bool was_refusing = growth_check_.RefusesHosts();
+    growth_check_.RecordPeer(connection.peer(), *hello);
+    if (!was_refusing && growth_check_.RefusesHosts()) CloseOutdatedConnections();
+    HIVEFS_TRY(growth_check_.CheckPeer(connection.peer(), *hello));
+  }
   // Nodes and administrators are exempt, so that hosts cannot lock them out.
   if (connection.peer().IsHost() && admitted_.size() >= kMaxConnectionCount) {
     return MakeError(ErrorCode::kUnavailable, "the node has reached its limit of {} connections",
@@ -316,6 +342,14 @@ Status RpcConnectionTable::CheckPeerLevel(const RpcConnection& connection) const
                    "the pool requires hivefs {} or later, and {} {} runs an earlier release: "
                    "upgrade it",
                    GetReleaseName(level), GetRoleName(peer.role), peer.name);
+}
+
+void RpcConnectionTable::CloseOutdatedConnections() {
+  for (const auto& [id, connection] : admitted_) {
+    const std::optional<Hello>& hello = connection->peer_hello();
+    const Status status = hello ? growth_check_.CheckPeer(connection->peer(), *hello) : Status();
+    if (!status.ok()) connection->Close(status);
+  }
 }
 
 void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/mutex.h"
+#include "rpc/growth_check.h"
 #include "rpc/handler_table.h"
 #include "rpc/rate_limiter.h"
 
@@ -40,6 +41,9 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetRequiredLevels(FeatureLevels levels);
+  void SetLastNodeId(NodeId last_node_id, bool has_sole_control_voter);
+  void RequireLastNodeId(NodeId last_node_id);
+  NodeId GetHostsLastNodeId();
   void SetNodeAddresses(std::vector<std::string> addresses);
   std::vector<std::string> ListNodeAddresses();
   std::vector<std::string> ListRelayedPeers();
@@ -82,6 +86,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   Status CheckRevocation(const Identity& peer) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status CheckPeerLevel(const RpcConnection& connection) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CloseOutdatedConnections() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UnregisterJournal(const RpcConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Environment& environment_;
@@ -92,6 +97,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   bool is_server_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
   FeatureLevels required_levels_ ABSL_GUARDED_BY(mutex_);
+  RpcGrowthCheck growth_check_ ABSL_GUARDED_BY(mutex_);
   JournalId own_journal_ ABSL_GUARDED_BY(mutex_);
   std::optional<OutgoingRpcFrame> published_request_ ABSL_GUARDED_BY(mutex_);
   uint64_t last_connection_id_ ABSL_GUARDED_BY(mutex_) = 0;

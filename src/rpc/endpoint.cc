@@ -67,6 +67,14 @@ class StreamRpcEndpoint final : public RpcEndpoint {
 
   void SetRequiredLevels(FeatureLevels levels) override { connections_->SetRequiredLevels(levels); }
 
+  void SetLastNodeId(NodeId last_node_id, bool has_sole_control_voter) override {
+    connections_->SetLastNodeId(last_node_id, has_sole_control_voter);
+  }
+  void RequireLastNodeId(NodeId last_node_id) override {
+    connections_->RequireLastNodeId(last_node_id);
+  }
+  NodeId GetHostsLastNodeId() override { return connections_->GetHostsLastNodeId(); }
+
   void SetNodeAddresses(std::vector<std::string> addresses) override {
     connections_->SetNodeAddresses(std::move(addresses));
   }

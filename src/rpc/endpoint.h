@@ -73,6 +73,12 @@ class RpcEndpoint {
   virtual void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
   // Refuses the peers that do not support the level for their role, and closes their connections.
   virtual void SetRequiredLevels(FeatureLevels levels) = 0;
+  // These three use rpc/growth_check.h. The first announces the process's shard map.
+  virtual void SetLastNodeId(NodeId last_node_id, bool has_sole_control_voter) = 0;
+  // For a host: from now on, uses no node whose map is behind `last_node_id` or the host's own map.
+  virtual void RequireLastNodeId(NodeId last_node_id) = 0;
+  // For a node: the highest value that a host has announced.
+  virtual NodeId GetHostsLastNodeId() = 0;
   // The pool's nodes. Connections are relayed only through these, and only to these.
   virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
   // The credential names of the processes whose connections this node relays.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "base/ids.h"
 #include "protocol/feature_level.h"
 
 namespace hivefs {
@@ -9,6 +10,9 @@ namespace hivefs {
 // and sends none, which counts as the default values.
 struct Hello {
   FeatureLevel level = kLevel0;  // The highest that the sender supports.
+  // The highest ShardMap::last_node_id that the sender knows
+  // (docs/consensus.md#what-hosts-remember).
+  Extension<NodeId> last_node_id;
 };
 
 }  // namespace hivefs

@@ -122,6 +122,7 @@ void ShardMapCache::UpdateMap(ShardMap map) {
   }
   const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
   UpdateEndpoint();
+  if (const auto waiter = std::exchange(map_waiter_, std::nullopt)) waiter->SetValue();
   if (!keeps_nodes_connected_) return;
   for (const NodeInfo& node : previous->nodes) {
     if (std::ranges::count(map_->nodes, node.address, &NodeInfo::address) == 0) {
@@ -135,6 +136,11 @@ void ShardMapCache::KeepNodesConnected() {
   const MutexLock lock(mutex_);
   if (std::exchange(keeps_nodes_connected_, true)) return;
   for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
+}
+
+Future<Unit> ShardMapCache::WaitForMapAfter(uint64_t version) {
+  const MutexLock lock(mutex_);
+  return map_->version > version ? MakeReadyFuture(Unit{}) : map_waiter_.emplace().GetFuture();
 }
 
 void ShardMapCache::RequestRefresh(NodeId source, uint64_t min_version) {
@@ -151,6 +157,7 @@ void ShardMapCache::UpdateEndpoint() {
   endpoint_.SetNodeAddresses(std::move(addresses));
   endpoint_.SetRevocationTimes(map_->revocation_times);
   endpoint_.SetRequiredLevels(map_->GetLevels());
+  endpoint_.SetLastNodeId(map_->last_node_id, map_->control_shard.nodes.size() == 1);
   endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
                            EncodeToBuffers(ShardMapVersionRequest{map_->version}));
 }

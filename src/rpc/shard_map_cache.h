@@ -20,6 +20,8 @@ class ShardMapCache {
   // Has no effect unless `map` is newer.
   void UpdateMap(ShardMap map);
   void KeepNodesConnected();
+  // See ShardRouter::WaitForMapAfter.
+  Future<Unit> WaitForMapAfter(uint64_t version);
 
   // Fetches the map in the background at a limited rate, first from `source` if that is known, and
   // then from random nodes until it has `min_version`.
@@ -39,6 +41,7 @@ class ShardMapCache {
   bool is_refreshing_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<NodeId> requested_source_ ABSL_GUARDED_BY(mutex_);
   uint64_t min_version_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<Promise<Unit>> map_waiter_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<HandlerRegistration> registration_;
   TaskScope tasks_;
 };

@@ -35,6 +35,9 @@ class CachingShardRouter final : public ShardRouter {
   RpcEndpoint& GetEndpoint() override { return endpoint_; }
   std::shared_ptr<const ShardMap> GetShardMap() override { return map_cache_.GetMap(); }
   void UpdateShardMap(ShardMap map) override { map_cache_.UpdateMap(std::move(map)); }
+  Future<Unit> WaitForMapAfter(uint64_t version) override {
+    return map_cache_.WaitForMapAfter(version);
+  }
   void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
   TimePoint GetLastRetryTime() const override { return last_retry_time_; }
 

@@ -27,6 +27,8 @@ class ShardRouter {
   virtual std::shared_ptr<const ShardMap> GetShardMap() = 0;
   // Has no effect unless `map` is newer than the cached one.
   virtual void UpdateShardMap(ShardMap map) = 0;
+  // Completes once the map's version exceeds `version`. Only the latest waiter is notified.
+  virtual Future<Unit> WaitForMapAfter(uint64_t version) = 0;
   // For a host: keeps a control connection to every node of this and later maps.
   virtual void KeepNodesConnected() = 0;
   // When a call was last repeated because it had not reached a leader.

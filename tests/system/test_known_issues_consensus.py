@@ -9,18 +9,19 @@ import pytest
 from harness.backups import Backup
 
 
-@pytest.mark.xfail(reason="it cannot be told from a pool of one node that restarts", strict=False)
-def test_first_machine_from_before_the_growth_waits_for_the_other_nodes(start_cluster):
+@pytest.mark.xfail(reason="no reachable node or host has a record of the growth", strict=False)
+def test_first_machine_from_before_the_growth_serves_no_host_of_that_time(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, metadata_shards=1, chunk_shards=1)
     cluster.kill("host-0", "node-0")
-    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    backup = Backup(cluster, ["node-0", "host-0"], is_whole_machine=True)
     cluster.up(nodes=3)
     cluster.collect_garbage()
     cluster.kill("host-0", "node-*")
     backup.restore()
     cluster.start("node-0")
     time.sleep(3)
-    assert cluster.get_status()["health"] != "ok"
+    with pytest.raises(AssertionError, match="before the pool grew"):
+        cluster.start("host-0")
 
 
 @pytest.mark.xfail(reason="the host has released it in the abandoned history", strict=False)

@@ -3,6 +3,7 @@
 // The parameters and results of Filesystem.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,6 +24,8 @@ inline constexpr uint64_t kMinEarlyRenameChunkCount = 16;
 
 struct FilesystemOptions {
   std::vector<std::string> node_addresses;
+  // By pool: the ShardMap::last_node_id that the administrator knew when adding this host.
+  std::map<PoolId, NodeId> last_node_ids;
   std::string journal_path;
   uint64_t journal_size = 900 * kMiB;
   Duration write_wait = 30s;  // How long a writer waits for another host's ownership.

@@ -128,6 +128,9 @@ class Journal {
   // The latest 32 are kept, and stored like HasLostChanges.
   virtual std::vector<uint64_t> ListAcknowledgedMounts() const = 0;
   virtual void AcknowledgeMount(uint64_t key) = 0;
+  // The highest value given to RaiseLastNodeId, stored like HasLostChanges.
+  virtual NodeId GetLastNodeId() const = 0;
+  virtual void RaiseLastNodeId(NodeId id) = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

@@ -297,6 +297,7 @@ Task<> RingJournal::RunTimerLoop() {
 bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
          acknowledged_mounts_ != durable_.acknowledged_mounts ||
+         last_node_id_.value > durable_.last_node_id ||
          reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
@@ -316,6 +317,7 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
   superblock.marks = marks_;
+  superblock.last_node_id = last_node_id_.value;
   superblock.acknowledged_mounts = acknowledged_mounts_;
   superblock.reverted_inodes = reverted_inodes_.Encode();
   return superblock;
@@ -353,6 +355,12 @@ void RingJournal::AcknowledgeMount(uint64_t key) {
   if (std::ranges::count(acknowledged_mounts_, key) > 0) return;
   std::shift_right(acknowledged_mounts_.begin(), acknowledged_mounts_.end(), 1);
   acknowledged_mounts_.front() = key;
+  sync_requested_.NotifyAll();
+}
+
+void RingJournal::RaiseLastNodeId(NodeId id) {
+  if (id <= last_node_id_) return;
+  last_node_id_ = id;
   sync_requested_.NotifyAll();
 }
 

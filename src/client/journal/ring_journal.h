@@ -62,6 +62,8 @@ class RingJournal final : public Journal {
   void RecordCompleteRegistration(bool has_active_journal) override;
   std::vector<uint64_t> ListAcknowledgedMounts() const override;
   void AcknowledgeMount(uint64_t key) override;
+  NodeId GetLastNodeId() const override { return last_node_id_; }
+  void RaiseLastNodeId(NodeId id) override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
@@ -107,6 +109,7 @@ class RingJournal final : public Journal {
   Status error_;
   JournalMarks marks_ = durable_.marks;
   decltype(durable_.acknowledged_mounts) acknowledged_mounts_ = durable_.acknowledged_mounts;
+  NodeId last_node_id_{static_cast<uint32_t>(durable_.last_node_id)};
   RevertedInodes reverted_inodes_{durable_.reverted_inodes};
 
   // head_ >= closed_position_ >= written_ >= synced_.
