@@ -1,5 +1,6 @@
 #include "admin/pool_directory.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
@@ -7,6 +8,7 @@
 #include <random>
 
 #include "config/paths.h"
+#include "io/credential_generation.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
 #include "node/node_files.h"
@@ -25,6 +27,28 @@ Result<Config> WriteMemberFiles(const Config& admin, const std::string& name, Ro
   HIVEFS_TRY(WriteCredential(admin, role, name, config.credential_path));
   HIVEFS_TRY(SaveConfig(config, root_directory));
   return config;
+}
+
+Result<std::string> ComputeAuthorityDigest(const std::string& authority) {
+  const std::string probe = HIVEFS_TRY(IssueCredential(authority, Role::kAdmin, "admin"));
+  return HIVEFS_TRY(InspectCredential(probe)).authority_digest;
+}
+
+std::string GetHostRevocationPath(const Config& admin, const std::string& host_name) {
+  return GetParentPath(admin.path) + "/revocations/" + host_name;
+}
+
+Result<Timestamp> FindMinIssueTime(const Config& admin, const Identity& identity,
+                                   const std::string& path, const std::string& authority) {
+  Timestamp time;
+  if (identity.IsHost()) time = HIVEFS_TRY(LoadHostRevocation(admin, identity.name));
+  const Result<CredentialInfo> replaced = InspectCredentialFile(path);
+  if (!replaced.ok() || replaced->identity.GetRevocationKey() != identity.GetRevocationKey())
+    return time;
+  // The generation of another pool's credential could be above this pool's next revocation.
+  if (replaced->authority_digest != HIVEFS_TRY(ComputeAuthorityDigest(authority))) return time;
+  return std::max(time,
+                  ConvertSerialToTime(ConvertTimeToSerial(replaced->identity.issue_time) + 1));
 }
 
 }  // namespace
@@ -161,13 +185,30 @@ Result<std::string> ReadAuthority(const Config& admin) {
   const Result<CredentialInfo> current = InspectCredentialFile(admin.credential_path);
   // `credential issue` must be able to replace a missing or expired admin credential.
   if (!current.ok()) return authority;
-  const std::string probe = HIVEFS_TRY(IssueCredential(authority, Role::kAdmin, "admin"));
-  const CredentialInfo issued = HIVEFS_TRY(InspectCredential(probe));
-  if (issued.authority_digest == current->authority_digest) return authority;
+  if (HIVEFS_TRY(ComputeAuthorityDigest(authority)) == current->authority_digest) return authority;
   return MakeError(ErrorCode::kPermissionDenied,
                    "authority {} belongs to another pool than {}; restore this pool's authority, "
                    "or remove the credential if that is the wrong file",
                    admin.authority_path, admin.credential_path);
+}
+
+Result<Timestamp> LoadHostRevocation(const Config& admin, const std::string& host_name) {
+  HIVEFS_TRY(ValidateIdentityName(host_name));
+  const std::string path = GetHostRevocationPath(admin, host_name);
+  uint64_t serial = 0;
+  if (PathExists(path) && !absl::SimpleAtoi(HIVEFS_TRY(ReadFileContents(path)), &serial)) {
+    return MakeError(ErrorCode::kCorruption,
+                     "{} does not contain a number; remove it, and run `hivefs host readmit {}`",
+                     path, host_name);
+  }
+  return ConvertSerialToTime(serial);
+}
+
+Status SaveHostRevocation(const Config& admin, const std::string& host_name, Timestamp time) {
+  if (time <= HIVEFS_TRY(LoadHostRevocation(admin, host_name))) return {};
+  const std::string path = GetHostRevocationPath(admin, host_name);
+  HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));
+  return ReplaceFileContents(path, fmt::format("{}\n", ConvertTimeToSerial(time)), 0644);
 }
 
 Status WriteCredential(const Config& admin, Role role, const std::string& name,
@@ -177,7 +218,10 @@ Status WriteCredential(const Config& admin, Role role, const std::string& name,
     return MakeError(ErrorCode::kInvalidArgument, "{} is the pool's authority; name another file",
                      path);
   }
-  const std::string credential = HIVEFS_TRY(IssueCredential(authority, role, name));
+  const Timestamp min_issue_time =
+      HIVEFS_TRY(FindMinIssueTime(admin, {role, name}, path, authority));
+  const std::string credential = HIVEFS_TRY(
+      IssueCredential(authority, role, name, kDefaultCredentialLifetime, min_issue_time));
   HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));
   return ReplaceFileContents(path, credential);
 }

@@ -5,6 +5,7 @@
 //   admin.toml, admin.pem, authority.pem
 //   config/NAME/node.toml, node.pem, pool.map
 //   config/NAME/host.toml, host.pem, last-node-id
+//   revocations/NAME
 
 #include <string>
 
@@ -52,7 +53,13 @@ std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& ma
 // Returns the PEM text of the pool's authority.
 Result<std::string> ReadAuthority(const Config& admin);
 
-// Replaces the file at `path` by a new credential from the authority of `admin`.
+// The pool directory's copy of ShardMap::revocation_times[host_name], from which WriteCredential
+// takes a forgotten host's generation without the pool. It is {} if none is saved, and never falls.
+Result<Timestamp> LoadHostRevocation(const Config& admin, const std::string& host_name);
+Status SaveHostRevocation(const Config& admin, const std::string& host_name, Timestamp time);
+
+// Replaces the file at `path` by a new credential from the authority of `admin`. It follows the
+// credential of that name at `path`, if there is one, and a host's saved revocation.
 Status WriteCredential(const Config& admin, Role role, const std::string& name,
                        const std::string& path);
 // Paths inside `root_directory` become relative. The default is the file's own directory, which is

@@ -6,6 +6,7 @@
 #include "admin/pool_directory.h"
 #include "cli/pool_command.h"
 #include "config/paths.h"
+#include "io/credential_generation.h"
 #include "io/credentials.h"
 #include "protocol/control.h"
 
@@ -29,6 +30,7 @@ Status PrintCredentials(const CredentialArguments& arguments) {
     const std::string expiry = fmt::format("{:%FT%TZ}", fmt::gmtime(info.expiry_time.seconds));
     json.push_back({{"role", role},
                     {"name", info.identity.name},
+                    {"generation", GetCredentialGeneration(info.identity.issue_time)},
                     {"expiry", expiry},
                     {"path", EscapeName(path)}});
     rows.push_back({role, info.identity.name, expiry, EscapeName(path)});
@@ -84,8 +86,8 @@ Task<Status> RevokeOlderCredentials(ShardRouter& router, const CredentialArgumen
   for (const Identity& identity : identities) {
     const RevokeCredentialsRequest request{identity.GetRevocationKey(), identity.issue_time};
     HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
-    fmt::print("Revoked the credentials of {} {} that were issued before {:%FT%TZ}.\n",
-               GetRoleName(identity.role), identity.name, fmt::gmtime(identity.issue_time.seconds));
+    fmt::print("Revoked the credentials of {} {} that precede the given one.\n",
+               GetRoleName(identity.role), identity.name);
   }
   co_return Status();
 }

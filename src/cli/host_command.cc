@@ -1,15 +1,14 @@
 #include "admin/pool_directory.h"
 #include "admin/status_output.h"
-#include "async/wait.h"
 #include "cli/pool_command.h"
 #include "config/paths.h"
+#include "io/credential_generation.h"
 #include "io/credentials.h"
 
 namespace hivefs {
 namespace {
 
 constexpr uint32_t kDefaultPathCount = 16;
-constexpr Duration kMaxAwaitedClockLag = 5s;
 
 struct HostArguments {
   std::string config_path;
@@ -89,30 +88,44 @@ Task<Status> EvictHost(ShardRouter& router, const HostArguments& arguments) {
   co_return Status();
 }
 
-// The issuer's clock may have been ahead of this one. The leader's clock and the issue time of
-// `credential_path` are the other evidence.
-Task<Status> RevokeCredentials(ShardRouter& router, std::string name, std::string credential_path) {
-  const auto read_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
-  const auto to_duration = [](Timestamp time) {
-    return time.seconds * 1s + time.nanoseconds * 1ns;
-  };
-  Duration elapsed = read_clock();
-  if (const Result<CredentialInfo> info = InspectCredentialFile(credential_path); info.ok())
-    elapsed = std::max<Duration>(elapsed, to_duration(info->identity.issue_time) + 1ns);
-  const Timestamp time{elapsed / 1s, static_cast<uint32_t>(elapsed % 1s / 1ns)};
+// The pool directory may know a later generation than a restored pool. Below node level 1, it and
+// this machine's clock are also the only evidence of an issuer whose clock was ahead.
+Task<Status> RevokeCredentials(ShardRouter& router, Config admin, std::string name) {
+  Timestamp time = ChooseIssueTime(HIVEFS_CO_TRY(LoadHostRevocation(admin, name)),
+                                   std::chrono::system_clock::now().time_since_epoch());
+  const auto info = InspectCredentialFile(GetMemberDirectory(admin, name) + "/host.pem");
+  if (info.ok())
+    time = std::max(time, ConvertSerialToTime(ConvertTimeToSerial(info->identity.issue_time) + 1));
   const RevokeCredentialsRequest request{name, time, /*includes_present=*/true};
   ShardMap map =
       HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
-  // A credential that this machine issues next must be valid.
-  const Duration clock_lag = to_duration(map.revocation_times[name]) - read_clock();
-  if (clock_lag <= kMaxAwaitedClockLag) {
-    co_await SleepFor(std::max<Duration>(clock_lag, 0s));
-  } else {
+  if (map.GetLevels().node < kLevel1) {
     fmt::print(
-        "The revocation is {} s ahead of this machine's clock. Credentials for {} that are issued "
-        "before that time are revoked too. Unless this clock is slow, wait or use another name.\n",
-        clock_lag / 1s, name);
+        "A credential of {} from another machine whose clock was ahead may stay valid. Repeat "
+        "this command after `hivefs upgrade finish`.\n",
+        name);
   }
+  // An administrator without the authority issues nothing, and may have no writable directory.
+  if (admin.authority_path.empty()) co_return Status();
+  co_return SaveHostRevocation(admin, name, map.revocation_times[name]);
+}
+
+Task<Status> ReadmitHost(ShardRouter& router, const HostArguments& arguments) {
+  const Config admin = HIVEFS_CO_TRY(LoadConfig(arguments.config_path));
+  HIVEFS_CO_TRY(ValidateIdentityName(arguments.name));
+  // The cached map may be that of a node which lags.
+  const CheckPlacementReply placement = HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, CheckPlacementRequest{}, GetTime() + kCommandTimeout));
+  const auto entry = placement.map.revocation_times.find(arguments.name);
+  if (entry == placement.map.revocation_times.end()) {
+    co_return MakeError(ErrorCode::kNotFound, "the pool has revoked no credential of host {}",
+                        arguments.name);
+  }
+  HIVEFS_CO_TRY(SaveHostRevocation(admin, arguments.name, entry->second));
+  fmt::print(
+      "The credentials that this machine issues for {} from now on are valid. Run `hivefs "
+      "credential renew` or `hivefs host add`.\n",
+      arguments.name);
   co_return Status();
 }
 
@@ -139,8 +152,7 @@ Task<Status> ForgetHost(ShardRouter& router, const HostArguments& arguments) {
         "{} is mounted, and may confirm writes at any time; unmount it, or pass --accept-data-loss",
         arguments.name);
   }
-  if (is_whole_host)
-    HIVEFS_CO_TRY(co_await RevokeCredentials(router, arguments.name, credential_path));
+  if (is_whole_host) HIVEFS_CO_TRY(co_await RevokeCredentials(router, admin, arguments.name));
   for (const HostSummary& host : hosts) {
     HIVEFS_CO_TRY(
         co_await ForgetJournalOnAllShards(router, host.journal, GetTime() + kCommandTimeout));
@@ -187,6 +199,11 @@ void AddHostCommand(CLI::App& program) {
   forget.add_flag("--accept-data-loss", forget_arguments.accept_data_loss,
                   "Also if it may hold uncommitted data");
   forget.add_flag("--force", forget_arguments.force, "Also if the name is unknown");
+
+  CLI::App& readmit = AddCommand(
+      host, "readmit", "Let this machine issue credentials for a host that another has forgotten",
+      "render-17");
+  readmit.add_option("NAME", SetPoolAction(readmit, ReadmitHost).name, "The host")->required();
 }
 
 const CommandRegistration kHostRegistration(AddHostCommand);

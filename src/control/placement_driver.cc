@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/credential_generation.h"
 #include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
@@ -143,6 +144,13 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeCredentialsRequest r
   Result<ShardMap> result = co_await state_.UpdateShardMap([&](ShardMap& map) {
     Timestamp& time = map.revocation_times[request.revocation_key];
     time = std::max(time, request.time);
+    // A level 0 leader or administrator could neither revoke nor issue a later generation.
+    if (!request.includes_present.value_or(false) || map.GetLevels().node < kLevel1)
+      return Status();
+    const auto current_map = router_.GetShardMap();  // `map` has only the new revocations.
+    const auto entry = current_map->revocation_times.find(request.revocation_key);
+    if (entry != current_map->revocation_times.end()) time = std::max(time, entry->second);
+    time = GetNextGenerationStart(time);
     return Status();
   });
   if (result.ok()) co_await PollNodes();

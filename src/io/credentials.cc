@@ -40,7 +40,8 @@ std::string CreateCertificateAuthority() {
 }
 
 Result<std::string> IssueCredential(std::string_view authority_pem, Role role,
-                                    std::string_view name, std::chrono::seconds lifetime) {
+                                    std::string_view name, std::chrono::seconds lifetime,
+                                    Timestamp min_issue_time) {
   HIVEFS_TRY(ValidateIdentityName(name));
   if (lifetime > kAuthorityLifetime) {
     return MakeError(ErrorCode::kInvalidArgument, "a credential lasts at most {} years",
@@ -52,7 +53,7 @@ Result<std::string> IssueCredential(std::string_view authority_pem, Role role,
     return Status(ErrorCode::kInvalidArgument, "expected the pool authority, found a credential");
   }
   return FormatCertificateBundle(
-      CreateCertificateBundle(GetRoleName(role), name, lifetime, &*authority));
+      CreateCertificateBundle(GetRoleName(role), name, lifetime, &*authority, min_issue_time));
 }
 
 Result<CredentialInfo> InspectCredential(std::string_view credential_pem) {

@@ -21,10 +21,12 @@ Status ValidateIdentityName(std::string_view name);
 // Returns the PEM text of a new authority: its private key and self-signed certificate.
 std::string CreateCertificateAuthority();
 
-// Returns the PEM text of a new credential, signed by `authority_pem`.
+// Returns the PEM text of a new credential, signed by `authority_pem`. It has the generation of
+// `min_issue_time`, and no lower Identity::issue_time.
 Result<std::string> IssueCredential(std::string_view authority_pem, Role role,
                                     std::string_view name,
-                                    std::chrono::seconds lifetime = kDefaultCredentialLifetime);
+                                    std::chrono::seconds lifetime = kDefaultCredentialLifetime,
+                                    Timestamp min_issue_time = {});
 
 struct CredentialInfo {
   Identity identity;

@@ -22,7 +22,7 @@ constexpr std::string_view GetRoleName(Role role) {
 struct Identity {
   Role role = Role::kHost;
   std::string name;
-  Timestamp issue_time;  // By the issuer's clock.
+  Timestamp issue_time;  // The serial number: see io/credential_generation.h.
 
   bool IsHost() const { return role == Role::kHost || role == Role::kReadOnlyHost; }
   // A host's credentials are revoked together, whichever of the two host roles they have.

@@ -33,7 +33,7 @@ struct AnnounceStopRequest {
   NodeId node;
 };
 
-// Invalidates the credentials that were issued before `time`, by the issuer's clock.
+// Invalidates the credentials whose Identity::issue_time precedes `time`.
 // Returns when the reachable nodes refuse them.
 struct RevokeCredentialsRequest {
   static constexpr Method kMethod{"control.RevokeCredentials", kAdminRoles};
@@ -41,7 +41,9 @@ struct RevokeCredentialsRequest {
 
   std::string revocation_key;  // See Identity::GetRevocationKey.
   Timestamp time;
-  Extension<bool> includes_present;  // The leader raises `time` to its own clock.
+  // The leader raises `time` to the start of the name's next generation, or below node level 1 to
+  // its own clock.
+  Extension<bool> includes_present;
 };
 
 struct CheckPlacementReply {

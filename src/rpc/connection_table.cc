@@ -328,9 +328,11 @@ Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
     return entry != times.end() && entry->second > peer.issue_time;
   };
   if (!is_revoked(revocation_times_) && !is_revoked(permanent_revocation_times_)) return {};
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "the credential of {} {} is revoked: replace it with `hivefs credential renew`",
-                   GetRoleName(peer.role), peer.name);
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      "the credential of {} {} is revoked: replace it with `hivefs credential renew`{}",
+      GetRoleName(peer.role), peer.name,
+      peer.IsHost() ? ", after `hivefs host readmit` if another machine revoked it" : "");
 }
 
 Status RpcConnectionTable::CheckPeerLevel(const RpcConnection& connection) const {

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -108,17 +109,17 @@ def test_forget_revokes_a_credential_from_ahead_of_its_clock(
     if has_fast_issuer:
         environment = make_clock_environment(tmp_path, 3600)
         cluster.run_admin("credential", "renew", credential, env=environment)
-        result = cluster.run_admin("host", "forget", "host-0")
+        cluster.run_admin("host", "forget", "host-0")
     else:
         moved_credential = credential.rename(tmp_path / "host.pem")
         environment = make_clock_environment(tmp_path, -3600)
-        result = cluster.run_admin("host", "forget", "host-0", "--force", env=environment)
+        cluster.run_admin("host", "forget", "host-0", "--force", env=environment)
         moved_credential.rename(credential)
     assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
-    assert "ahead of this machine's clock" in result.stdout
+    cluster.run_admin("credential", "renew", credential, env=environment)
+    run_hivefs("status", "--config", config_path)
 
 
-@pytest.mark.xfail(reason="the pool does not record the issue times", strict=False)
 def test_forget_revokes_a_future_credential_of_another_machine(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, hosts=1)
     cluster.run_cluster_command("stop", "host-0")
@@ -130,7 +131,6 @@ def test_forget_revokes_a_future_credential_of_another_machine(start_cluster, tm
     assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
 
 
-@pytest.mark.xfail(reason="nothing lowers a revocation time", raises=AssertionError, strict=False)
 def test_a_forgotten_name_is_usable_after_a_credential_from_the_future(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, hosts=1)
     cluster.run_cluster_command("stop", "host-0")
@@ -140,6 +140,46 @@ def test_a_forgotten_name_is_usable_after_a_credential_from_the_future(start_clu
     cluster.run_admin("host", "forget", "host-0")
     cluster.run_admin("credential", "renew", credential)
     assert "revoked" not in run_hivefs("status", "--config", config_path, check=False).stderr
+
+
+def test_each_forget_revokes_the_generation_of_another_machine(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    credential = config_path.with_suffix(".pem")
+
+    def is_revoked():
+        return "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
+
+    assert "revoked no" in cluster.run_admin("host", "readmit", "host-0", check=False).stderr
+    for generation in (1, 2):
+        # The forgetting machine has neither the credential nor a record of earlier revocations.
+        credential.rename(tmp_path / "host.pem")
+        cluster.run_admin("host", "forget", "host-0", "--force")
+        shutil.rmtree(cluster.directory / "revocations")
+        (tmp_path / "host.pem").rename(credential)
+        environment = make_clock_environment(tmp_path, 3600)
+        cluster.run_admin("credential", "renew", credential, env=environment)
+        assert is_revoked()
+        cluster.run_admin("host", "readmit", "host-0")
+        report = cluster.query_admin("credential", "renew", credential)
+        assert report["credentials"][0]["generation"] == generation
+        assert not is_revoked()
+        shutil.rmtree(cluster.directory / "revocations")
+
+
+def test_revoke_older_covers_a_renewed_credential_from_the_future(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    credential = config_path.with_suffix(".pem")
+    cluster.run_admin("credential", "renew", credential, env=make_clock_environment(tmp_path, 3600))
+    leaked_credential = credential.read_bytes()
+    cluster.run_admin("credential", "renew", credential)
+    cluster.run_admin("credential", "revoke-older", credential)
+    run_hivefs("status", "--config", config_path)
+    credential.write_bytes(leaked_credential)
+    assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
 
 
 def test_older_node_and_admin_credentials_are_refused_after_their_revocation(cluster):

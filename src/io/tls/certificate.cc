@@ -3,6 +3,8 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include "io/credential_generation.h"
+
 namespace hivefs {
 namespace {
 
@@ -10,7 +12,6 @@ using BioPointer = OpenSslPointer<BIO, BIO_free>;
 
 // A new certificate is valid on machines whose clocks are behind by up to this much.
 constexpr std::chrono::seconds kClockSkewAllowance = 24h;
-constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
 
 BioPointer OpenText(std::string_view text) {
   return BioPointer(
@@ -72,15 +73,17 @@ std::string FormatCertificateBundle(const CertificateBundle& bundle) {
 
 CertificateBundle CreateCertificateBundle(std::string_view unit, std::string_view name,
                                           std::chrono::seconds lifetime,
-                                          const CertificateBundle* authority) {
+                                          const CertificateBundle* authority,
+                                          Timestamp min_issue_time) {
   CertificateBundle bundle{
       .key = PrivateKeyPointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")),
       .certificate = CertificatePointer(X509_new())};
   X509& certificate = *bundle.certificate;
   CheckOpenSsl(X509_set_version(&certificate, X509_VERSION_3));
-  // The serial number is the issue time in nanoseconds.
+  const Timestamp issue_time =
+      ChooseIssueTime(min_issue_time, std::chrono::system_clock::now().time_since_epoch());
   CheckOpenSsl(ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate),
-                                       std::chrono::system_clock::now().time_since_epoch() / 1ns));
+                                       ConvertTimeToSerial(issue_time)));
   X509_gmtime_adj(X509_getm_notBefore(&certificate), -kClockSkewAllowance.count());
   X509_gmtime_adj(X509_getm_notAfter(&certificate), lifetime.count());
   AddSubjectField(certificate, NID_organizationalUnitName, unit);
@@ -136,10 +139,7 @@ Result<Identity> GetCertificateIdentity(const X509& certificate) {
                         ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(&certificate)) == 1;
   for (const Role role : {Role::kNode, Role::kHost, Role::kReadOnlyHost, Role::kAdmin}) {
     if (!is_valid || unit != GetRoleName(role)) continue;
-    return Identity{.role = role,
-                    .name = name,
-                    .issue_time = {static_cast<int64_t>(serial / kNanosecondsPerSecond),
-                                   static_cast<uint32_t>(serial % kNanosecondsPerSecond)}};
+    return Identity{.role = role, .name = name, .issue_time = ConvertSerialToTime(serial)};
   }
   return Status(ErrorCode::kPermissionDenied, "the certificate is not a hivefs credential");
 }

@@ -22,7 +22,8 @@ std::string FormatCertificateBundle(const CertificateBundle& bundle);
 // Creates a key and its certificate. With no `authority`, the result is a self-signed authority.
 CertificateBundle CreateCertificateBundle(std::string_view unit, std::string_view name,
                                           std::chrono::seconds lifetime,
-                                          const CertificateBundle* authority);
+                                          const CertificateBundle* authority,
+                                          Timestamp min_issue_time = {});
 
 // Checks the signature and the validity period of a credential.
 Result<CredentialInfo> VerifyCertificateBundle(const CertificateBundle& bundle);
