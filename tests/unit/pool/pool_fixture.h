@@ -22,7 +22,9 @@ class MountedPoolTest : public ChunkPoolTest {
 
   void StartHost() {
     host_ = &host_process_->Own(RunOnHost([&] {
-      return Filesystem::Start(*host_process_, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
+      return Filesystem::Start(*host_process_, {.node_addresses = {map_.nodes[0].address},
+                                                .journal_path = "/journal",
+                                                .journal_size = 16 * kMiB});
     }));
   }
 

@@ -10,7 +10,9 @@ class ReaperTest : public MountedPoolTest {
   ReaperTest() {
     StartPoolAndHost();
     reader_ = &reader_process_.Own(TakeValue(Await(reader_process_.Submit([&] {
-      return Filesystem::Start(reader_process_, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
+      return Filesystem::Start(reader_process_, {.node_addresses = {map_.nodes[0].address},
+                                                 .journal_path = "/journal",
+                                                 .journal_size = 16 * kMiB});
     }))));
     const CreateReply created = CreateFile("file");
     CloseAndDrain(created.file.handle);
@@ -61,7 +63,9 @@ TEST_F(ReaperTest, SeriesOfSilencesShortensNoGracePeriodAndStopsNoReaping) {
   for (const char* name : {"first", "second"}) {
     SimulatedProcess& process = simulator_.AddProcess(name, {.role = Role::kHost});
     Filesystem& mount = process.Own(TakeValue(Await(process.Submit([&] {
-      return Filesystem::Start(process, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
+      return Filesystem::Start(process, {.node_addresses = {map_.nodes[0].address},
+                                         .journal_path = "/journal",
+                                         .journal_size = 16 * kMiB});
     }))));
     ASSERT_OK(Await(process.Submit([&] { return mount.Lookup(kRootInode, "file"); })));
     others.push_back(&process);
