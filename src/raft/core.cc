@@ -3,7 +3,7 @@
 #include "raft/core.h"
 
 #include "base/codec.h"
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "raft/durable_state.h"
 #include "raft/messages.h"
-#include "raft/recovery.h"
+#include "raft/recovery/restart_rule.h"
 #include "raft/replica_status.h"
 
 namespace hivefs {

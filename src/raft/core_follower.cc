@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "raft/core.h"
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

@@ -1,7 +1,7 @@
 // RaftCore: what a replica does when its log and the leader's have forked (docs/consensus.md).
 
 #include "raft/core.h"
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 

@@ -8,9 +8,9 @@
 #include "async/wait.h"
 #include "protocol/voter_roles.h"
 #include "raft/group.h"
-#include "raft/history.h"
 #include "raft/log_replay.h"
 #include "raft/membership_plan.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/units.h"
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

@@ -1,7 +1,7 @@
 #include "raft/stored_replica.h"
 
 #include "base/codec.h"
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

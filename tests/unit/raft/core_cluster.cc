@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 

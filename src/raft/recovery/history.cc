@@ -1,4 +1,4 @@
-#include "raft/history.h"
+#include "raft/recovery/history.h"
 
 namespace hivefs {
 namespace {

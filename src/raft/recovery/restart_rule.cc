@@ -1,4 +1,4 @@
-#include "raft/recovery.h"
+#include "raft/recovery/restart_rule.h"
 
 namespace hivefs {
 
