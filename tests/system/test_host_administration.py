@@ -10,6 +10,7 @@ import subprocess
 import pytest
 
 from harness.commands import HIVEFS, run_command, run_hivefs, wait_until
+from harness.releases import start_previous_cluster
 
 SHIFTED_CLOCK = """
 #include <sys/syscall.h>
@@ -166,6 +167,22 @@ def test_each_forget_revokes_the_generation_of_another_machine(start_cluster, tm
         assert report["credentials"][0]["generation"] == generation
         assert not is_revoked()
         shutil.rmtree(cluster.directory / "revocations")
+
+
+def test_generations_start_with_the_node_level_and_admit_an_earlier_mount(start_cluster):
+    cluster = start_previous_cluster(start_cluster, nodes=1, hosts=1)
+    cluster.restart_with(HIVEFS, "node-0")
+    credential = cluster.get_config_path("host-0").with_suffix(".pem")
+    for generation in (0, 1):
+        cluster.run_cluster_command("stop", "host-0")
+        output = cluster.run_admin("host", "forget", "host-0").stdout
+        assert ("upgrade finish" in output) == (generation == 0)
+        with pytest.raises(AssertionError, match="revoked"):
+            cluster.start("host-0")
+        report = cluster.query_admin("credential", "renew", credential)
+        assert report["credentials"][0]["generation"] == generation
+        cluster.start("host-0")
+        cluster.run_admin("upgrade", "finish")
 
 
 def test_revoke_older_covers_a_renewed_credential_from_the_future(start_cluster, tmp_path):
