@@ -37,9 +37,8 @@ Arguments& SetPoolAction(CLI::App& command, Task<Status> (*action)(ShardRouter&,
       is_connected = true;
       co_return co_await action(router, *arguments);
     };
-    const Status status =
-        RunWithPool(arguments->config_path, run_action, kPoolConnectTimeout,
-                    *flag || accepts_minority != nullptr ? &minority_error : nullptr);
+    Status status = RunWithPool(arguments->config_path, run_action, kPoolConnectTimeout,
+                                *flag || accepts_minority != nullptr ? &minority_error : nullptr);
     if (is_connected || *flag || status.code() != ErrorCode::kUnavailable) return status;
     return MakeError(status.code(), "{}; with --allow-minority, one node suffices",
                      status.message());

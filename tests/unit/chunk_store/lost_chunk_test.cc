@@ -99,6 +99,18 @@ class LeavingHolderTest : public LostChunkTest {
 };
 
 TEST_F(LeavingHolderTest, BlockedMoveFetchesTheChunksOfARemountedDisk) {
+  // Each start opens a container on a random disk.
+  TestChunks chunks = chunks_;
+  const auto is_on_second_disk = [&] {
+    return LocateCopy(source_, chunks[0]).value_or(ChunkCopy()).path.starts_with("/disk-1");
+  };
+  for (int attempt = 0; !is_on_second_disk(); ++attempt) {
+    ASSERT_LT(attempt, 30);
+    RestartAllNodesAfterPowerCut();
+    chunks = MakeChunks(1);
+    ReferenceAndStore(chunks);
+    ASSERT_OK(CallNode(source_, {}, CompactNodeRequest{}));
+  }
   nodes_[source_]->Kill();
   InjectError("/disk-1/containers", ENOENT);
   StartNode(source_);
@@ -107,6 +119,7 @@ TEST_F(LeavingHolderTest, BlockedMoveFetchesTheChunksOfARemountedDisk) {
   ClearErrors();
   StartNode(source_);
   ExpectRemovalWithoutLoss();
+  ExpectReadable(chunks);
 }
 
 TEST_F(LeavingHolderTest, DetachedDiskBlocksTheMoveBeforeItCountsAsFailed) {
