@@ -13,8 +13,13 @@ cannot be the electorate, because the revoked node wrote that list.
 **A wrong first version.** `node add` puts the new node into the administrator's list, so the second addition to a pool of one node failed until the first had started.
 It now leaves out the silent nodes that had no replica in the pool directory's latest map.
 
-**Cost.** A host cannot mount while half of its list is obsolete or not directly reachable. `node list` and `confirm-disk` need `--allow-minority` while half of the nodes are down.
+**A second one: every mount needed the majority.** The history audit failed at once: a host restarted while two of four nodes had faults, and did not mount. One dead node and one cut link
+would do the same in a pool of three that serves. A running mount in that state also knows only the revocations that it has seen. So the journal now records a digest of them, and
+a remount may use a minority whose map has exactly those. Two unit tests that mount beside two paused nodes had failed too, and pass unchanged.
 
-**What remains.** The revoked node counts toward the majority. It passes if all other answers come from nodes that have been down or cut off since before the revocation.
+**Cost.** A new journal cannot be mounted while half of its list is obsolete or not directly reachable. `node list` and `confirm-disk` need `--allow-minority` while half of the nodes are down.
+
+**What remains.** A host that was down or cut off during the revocation, and then reaches only the revoked node, takes its map. That keeps an expected failure.
+The revoked node counts toward the majority. It passes if all other answers come from nodes that have been down or cut off since before the revocation.
 
 **Tests.** `test_minority_of_nodes.py`.

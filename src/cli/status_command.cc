@@ -34,9 +34,9 @@ Status PrintStatus(const StatusArguments& arguments) {
       RunWithPool(arguments.config_path, collect_status, kPoolConnectTimeout, &minority_error);
   if (!minority_error.ok()) {
     status.health = std::max(status.health, PoolHealth::kDegraded);
-    status.warnings.push_back(
-        {"minority_answered", PoolHealth::kDegraded, minority_error.message(),
-         "Until then no host can mount with this list, and other commands need --allow-minority."});
+    status.warnings.push_back({"minority_answered", PoolHealth::kDegraded, minority_error.message(),
+                               "Until then no new host can mount with this list, and other "
+                               "commands need --allow-minority."});
   }
   if (connected.code() == ErrorCode::kUnavailable && arguments.use_json) {
     status.health = PoolHealth::kUnavailable;

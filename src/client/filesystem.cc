@@ -18,8 +18,11 @@ constexpr Duration kUnregisterTimeout = 1s;
 Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environment,
                                                             FilesystemOptions options) {
   std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::Create(environment);
-  std::unique_ptr<ShardRouter> router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
-      *endpoint, options.node_addresses, GetTime() + options.connect_timeout));
+  const TimePoint deadline = GetTime() + options.connect_timeout;
+  Status minority_error;
+  std::unique_ptr<ShardRouter> router = HIVEFS_CO_TRY(
+      co_await ShardRouter::Connect(*endpoint, options.node_addresses, deadline, &minority_error));
+  if (IsConnectionRefusal(minority_error)) co_return minority_error;
   const RecordPipelineOptions pipeline_options{
       .journal_path = options.journal_path,
       .journal_size = options.journal_size,
@@ -27,6 +30,15 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
       .detects_journal_copies = options.detects_journal_copies};
   std::unique_ptr<RecordPipeline> pipeline =
       HIVEFS_CO_TRY(co_await RecordPipeline::Open(environment, *router, pipeline_options));
+  if (!minority_error.ok() &&
+      !HasRecordedRevocations(pipeline->journal(), *router->GetShardMap())) {
+    // The map may be that of a revoked node, which must not remain as a relay either.
+    const PoolId journal_pool = std::exchange(router, nullptr)->GetShardMap()->pool;
+    endpoint = RpcEndpoint::Create(environment);
+    router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(*endpoint, options.node_addresses,
+                                                         GetTime() + options.connect_timeout));
+    if (router->GetShardMap()->pool != journal_pool) co_return minority_error;
+  }
   const NodeId last_node_id = std::max(pipeline->journal().GetLastNodeId(),
                                        options.last_node_ids[router->GetShardMap()->pool]);
   HIVEFS_CO_TRY(co_await WaitForLastNodeId(*router, last_node_id, options.node_addresses,
@@ -34,7 +46,7 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
   std::unique_ptr<HostComponents> host(
       new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
                           std::move(pipeline)}});
-  host->tasks.Spawn(RecordLastNodeIds(*host->context.router, host->context.pipeline->journal()));
+  host->tasks.Spawn(RecordShardMaps(*host->context.router, host->context.pipeline->journal()));
   HIVEFS_CO_TRY(co_await host->supervisor.Start());
   co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory_resource>
+#include <mutex>
 
 #include "io/key_value_store.h"
 

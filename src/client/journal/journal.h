@@ -131,6 +131,9 @@ class Journal {
   // The highest value given to RaiseLastNodeId, stored like HasLostChanges.
   virtual NodeId GetLastNodeId() const = 0;
   virtual void RaiseLastNodeId(NodeId id) = 0;
+  // The last value given to SetRevocationDigest, or 0. It is stored like HasLostChanges.
+  virtual uint64_t GetRevocationDigest() const = 0;
+  virtual void SetRevocationDigest(uint64_t digest) = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

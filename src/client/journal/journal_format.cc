@@ -17,7 +17,7 @@ constexpr size_t kChecksumOffset = kDiskBlockSize - sizeof(uint32_t);
 
 // The structs are stored as they are in memory.
 static_assert(std::endian::native == std::endian::little);
-static_assert(sizeof(JournalSuperblock) == 4032 && sizeof(JournalEntryHeader) == 56 &&
+static_assert(sizeof(JournalSuperblock) == 4040 && sizeof(JournalEntryHeader) == 56 &&
               sizeof(JournalRecordLabel) == 32);
 
 template <typename T>

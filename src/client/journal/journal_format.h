@@ -52,7 +52,8 @@ struct JournalSuperblock {
   JournalOrigin origin;  // At the last mount.
   StoredRevertedInodes reverted_inodes;
   std::array<uint64_t, 32> acknowledged_mounts{};  // Newest first. Unused ones are 0.
-  uint64_t last_node_id = 0;  // The highest ShardMap::last_node_id that a mount has seen.
+  uint64_t last_node_id = 0;       // The highest ShardMap::last_node_id that a mount has seen.
+  uint64_t revocation_digest = 0;  // Of the node revocations in the last map that a mount has seen.
 };
 
 // Returns a whole slot.

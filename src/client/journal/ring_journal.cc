@@ -298,6 +298,7 @@ bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
          acknowledged_mounts_ != durable_.acknowledged_mounts ||
          last_node_id_.value > durable_.last_node_id ||
+         revocation_digest_ != durable_.revocation_digest ||
          reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
@@ -317,6 +318,7 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
   superblock.marks = marks_;
+  superblock.revocation_digest = revocation_digest_;
   superblock.last_node_id = last_node_id_.value;
   superblock.acknowledged_mounts = acknowledged_mounts_;
   superblock.reverted_inodes = reverted_inodes_.Encode();
@@ -362,6 +364,10 @@ void RingJournal::RaiseLastNodeId(NodeId id) {
   if (id <= last_node_id_) return;
   last_node_id_ = id;
   sync_requested_.NotifyAll();
+}
+
+void RingJournal::SetRevocationDigest(uint64_t digest) {
+  if (std::exchange(revocation_digest_, digest) != digest) sync_requested_.NotifyAll();
 }
 
 void RingJournal::RecordCompleteRegistration(bool has_active_journal) {

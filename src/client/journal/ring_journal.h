@@ -64,6 +64,8 @@ class RingJournal final : public Journal {
   void AcknowledgeMount(uint64_t key) override;
   NodeId GetLastNodeId() const override { return last_node_id_; }
   void RaiseLastNodeId(NodeId id) override;
+  uint64_t GetRevocationDigest() const override { return revocation_digest_; }
+  void SetRevocationDigest(uint64_t digest) override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
@@ -110,6 +112,7 @@ class RingJournal final : public Journal {
   JournalMarks marks_ = durable_.marks;
   decltype(durable_.acknowledged_mounts) acknowledged_mounts_ = durable_.acknowledged_mounts;
   NodeId last_node_id_{static_cast<uint32_t>(durable_.last_node_id)};
+  uint64_t revocation_digest_ = durable_.revocation_digest;
   RevertedInodes reverted_inodes_{durable_.reverted_inodes};
 
   // head_ >= closed_position_ >= written_ >= synced_.

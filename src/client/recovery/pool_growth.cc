@@ -1,6 +1,9 @@
 #include "client/recovery/pool_growth.h"
 
+#include <cstring>
+
 #include "async/wait.h"
+#include "chunking/hash.h"
 #include "rpc/shard_map_cache.h"
 
 namespace hivefs {
@@ -8,7 +11,25 @@ namespace {
 
 constexpr Duration kOutdatedMapRetryInterval = 200ms;
 
+// Returns 0 if no node is revoked. A revoked node could find a collision of a checksum.
+uint64_t ComputeRevocationDigest(const ShardMap& map) {
+  const std::string prefix = Identity{.role = Role::kNode}.GetRevocationKey();
+  std::map<std::string, Timestamp> times;
+  for (const auto& entry : map.revocation_times) {
+    if (entry.first.starts_with(prefix)) times.insert(entry);
+  }
+  if (times.empty()) return 0;
+  const ChunkHash hash = ComputeChunkHash(EncodeToString(times));
+  uint64_t digest = 0;
+  std::memcpy(&digest, &hash, sizeof(digest));
+  return digest;
+}
+
 }  // namespace
+
+bool HasRecordedRevocations(const Journal& journal, const ShardMap& map) {
+  return !journal.IsNew() && journal.GetRevocationDigest() == ComputeRevocationDigest(map);
+}
 
 Task<Status> WaitForLastNodeId(ShardRouter& router, NodeId last_node_id,
                                std::vector<std::string> addresses, TimePoint deadline) {
@@ -32,10 +53,11 @@ Task<Status> WaitForLastNodeId(ShardRouter& router, NodeId last_node_id,
   co_return Status();
 }
 
-Task<> RecordLastNodeIds(ShardRouter& router, Journal& journal) {
+Task<> RecordShardMaps(ShardRouter& router, Journal& journal) {
   while (true) {
     const std::shared_ptr<const ShardMap> map = router.GetShardMap();
     journal.RaiseLastNodeId(map->last_node_id);
+    journal.SetRevocationDigest(ComputeRevocationDigest(*map));
     co_await router.WaitForMapAfter(map->version);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-// A host's record of the pool's last node id (docs/consensus.md#what-hosts-remember).
+// What a journal records of the shard map: the last node id (docs/consensus.md#what-hosts-remember)
+// and the revocations of nodes (docs/security.md).
 
 #include "client/journal/journal.h"
 #include "rpc/shard_router.h"
@@ -12,7 +13,11 @@ namespace hivefs {
 Task<Status> WaitForLastNodeId(ShardRouter& router, NodeId last_node_id,
                                std::vector<std::string> addresses, TimePoint deadline);
 
-// Stores the last node id of each map of `router` in `journal`, until it is cancelled.
-Task<> RecordLastNodeIds(ShardRouter& router, Journal& journal);
+// True if `journal` has been mounted, and `map` has the node revocations that it last recorded. A
+// mount with `map` then trusts the same nodes as if the earlier one had kept running.
+bool HasRecordedRevocations(const Journal& journal, const ShardMap& map);
+
+// Updates `journal` for each map of `router`, until it is cancelled.
+Task<> RecordShardMaps(ShardRouter& router, Journal& journal);
 
 }  // namespace hivefs

@@ -58,10 +58,6 @@ class SimulatedHost final : public SimulatedDaemon {
   // Waits until the host is mounted, and runs `application` there. If the process ends first, the
   // application is cancelled and the result is ENOTCONN.
   Task<Status> RunApplication(Application application);
-  // For later mounts, which need an answer from a majority of these.
-  void SetNodeAddresses(std::vector<std::string> addresses) {
-    options_.node_addresses = std::move(addresses);
-  }
   bool IsMounted() const { return mount_ != nullptr; }
 
  private:

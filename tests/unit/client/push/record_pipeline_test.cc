@@ -294,7 +294,6 @@ TEST_F(RecordPipelineTest, FailedMountsDoNotHideThatAJournalIsOutdated) {
 
 TEST_F(RecordPipelineTest, AnOutdatedJournalThatRegistersLateReleasesNothingAtItsNextMount) {
   StopWithOutdatedJournal();
-  cluster_.hosts()[0].SetNodeAddresses({cluster_.nodes()[0].GetInfo().address});
   for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Pause();
   cluster_.hosts()[0].Start();
   GetHostStatus(0);  // Waits until it is mounted.

@@ -184,7 +184,6 @@ TEST_F(RefusedRecordsTest, AChunkThatIsDamagedAfterTheRecoveryCostsOnlyItsFile) 
   WriteDurably(file, 5000, "second");
   WriteDurably(other, 0, "other");
   StopHost();
-  cluster_.hosts()[0].SetNodeAddresses({cluster_.nodes()[0].GetInfo().address});
   for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Pause();
   cluster_.hosts()[0].Start();
   ASSERT_GT(GetHostStatus(0).backlog_record_count, 0U);
