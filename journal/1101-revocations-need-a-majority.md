@@ -17,7 +17,8 @@ It now leaves out the silent nodes that had no replica in the pool directory's l
 would do the same in a pool of three that serves. A running mount in that state also knows only the revocations that it has seen. So the journal now records a digest of them, and
 a remount may use a minority whose map has exactly those. Two unit tests that mount beside two paused nodes had failed too, and pass unchanged.
 
-**Cost.** A new journal cannot be mounted while half of its list is obsolete or not directly reachable. `node list` and `confirm-disk` need `--allow-minority` while half of the nodes are down.
+**Cost.** A new journal cannot be mounted while half of its list is obsolete or not directly reachable. `node list` needs `--allow-minority` while half of the nodes are down.
+`confirm-disk` first needed it too, which also failed the audit. It is exempt, because a target that lacks the revocation would obey the revoked node directly.
 
 **What remains.** A host that was down or cut off during the revocation, and then reaches only the revoked node, takes its map. That keeps an expected failure.
 The revoked node counts toward the majority. It passes if all other answers come from nodes that have been down or cut off since before the revocation.

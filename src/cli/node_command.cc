@@ -118,6 +118,12 @@ Task<Status> RemoveNode(ShardRouter& router, const NodeArguments& arguments) {
   co_return Status();
 }
 
+// confirm-disk is for outages, and a revoked node gains nothing from it. The command has asked its
+// target for revocations, and a target that knows of none accepts that node's own request too.
+Task<bool> AcceptAnyMinority(ShardRouter& /*router*/, std::string /*config_path*/) {
+  co_return true;
+}
+
 Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
   const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
   const ConfirmDiskReply reply = HIVEFS_CO_TRY(co_await CallNode(
@@ -160,7 +166,7 @@ void AddNodeCommand(CLI::App& program) {
                                  "State that a restarted node's disk is no restored copy, so that "
                                  "it stops waiting for a dead node",
                                  "n2");
-  NodeArguments& confirm_arguments = SetPoolAction(confirm, ConfirmDisk);
+  NodeArguments& confirm_arguments = SetPoolAction(confirm, ConfirmDisk, AcceptAnyMinority);
   confirm.add_option("NAME", confirm_arguments.node, "The node that waits")->required();
   confirm.add_flag("--accept-data-loss", confirm_arguments.accept_data_loss,
                    "Proceed although the disk is known to have been empty or damaged");

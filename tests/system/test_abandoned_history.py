@@ -93,7 +93,7 @@ def test_node_add_repeats_no_id_of_a_node_that_its_directory_knows(start_cluster
 
     assert "before abandoned was added" in add_node().stderr
     assert len(cluster.get_status()["nodes"]) == 1
-    cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss", "--allow-minority")
+    cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
     wait_until(lambda: add_node().returncode == 0, timeout=60)
     assert cluster.get_status()["nodes"][1]["id"] > 2
 

@@ -387,12 +387,11 @@ def test_second_restore_of_one_backup_reuses_no_inode_number_or_node_id(start_cl
         cluster.start("node-0")
 
         def confirm_disk():
-            # The second round lists the node that the first has added and never started.
-            flags = ["--accept-data-loss", "--allow-minority"]
-            cluster.run_admin("node", "confirm-disk", "node-0", *flags)
+            cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
             return cluster.get_status()["leaderless_shard_count"] == 0
 
         wait_until(confirm_disk, interval=1)
+        # The second round lists the node that the first has added and never started.
         cluster.wait_until_healthy(ignored_codes=["minority_answered"])
         cluster.start(f"host-{index}")
         (cluster.get_mount(index) / "file").touch()
