@@ -1,5 +1,6 @@
 #include "admin/pool_directory.h"
 #include "admin/status_output.h"
+#include "admin/upgrade.h"
 #include "cli/pool_command.h"
 #include "config/paths.h"
 #include "io/credential_generation.h"
@@ -96,14 +97,16 @@ Task<Status> RevokeCredentials(ShardRouter& router, Config admin, std::string na
   const auto info = InspectCredentialFile(GetMemberDirectory(admin, name) + "/host.pem");
   if (info.ok())
     time = std::max(time, ConvertSerialToTime(ConvertTimeToSerial(info->identity.issue_time) + 1));
+  // Levels only rise, so a check before the request can give a needless notice, but omit none.
+  const Status level = co_await RequireNodeLevel(router, kLevel1, "Revoking such a credential");
   const RevokeCredentialsRequest request{name, time, /*includes_present=*/true};
   ShardMap map =
       HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
-  if (map.GetLevels().node < kLevel1) {
+  if (!level.ok()) {
     fmt::print(
-        "A credential of {} from another machine whose clock was ahead may stay valid. Repeat "
-        "this command after `hivefs upgrade finish`.\n",
-        name);
+        "A credential of {} from another machine whose clock was ahead may stay valid, so repeat "
+        "this command after the upgrade.\n{}\n",
+        name, level.message());
   }
   // An administrator without the authority issues nothing, and may have no writable directory.
   if (admin.authority_path.empty()) co_return Status();

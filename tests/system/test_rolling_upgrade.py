@@ -118,8 +118,9 @@ def test_mixed_pool_serves_both_releases(previous_cluster, upgraded_nodes):
     cluster.assert_consistent()
     for arguments in (["gc", "--wait"], ["fsck", "--deep"], ["status", "--check"]):
         run_command(PREVIOUS_HIVEFS, *arguments, "--config", cluster.admin_config)
-    message = run_refused_finish(cluster)
-    for node in cluster.nodes:
+    # A complete revocation needs node level 1.
+    notice = cluster.run_admin("host", "forget", "host-1", "--accept-data-loss").stdout
+    for message, node in itertools.product([run_refused_finish(cluster), notice], cluster.nodes):
         assert (f"{node} runs hivefs 0.3.0" in message) == (node not in upgraded_nodes)
 
 
