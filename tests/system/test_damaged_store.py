@@ -108,4 +108,4 @@ def test_a_removal_right_after_an_accepted_store_loss_keeps_the_intact_chunks(
         cluster.start("node-3")
     cluster.run_admin("node", "remove", "node-3", "--timeout=20s")
     cluster.run_admin("gc", "--wait", "--timeout=20s")
-    cluster.run_admin("fsck", "--deep", "--timeout=20s")
+    assert cluster.query_admin("fsck", "--deep", "--timeout=20s")["unsettled_chunks"] == 0

@@ -163,7 +163,7 @@ def test_pool_whose_log_links_a_reaped_inode_starts_again(tmp_path, start_cluste
         assert len(list(cluster.get_mount(1).glob("work-0-*/scratch-*"))) == 9
 
 
-def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
+def test_archived_pool_opens_and_its_journal_is_replayed(request, archived_cluster):
     archived_cluster.drain(0)
     directory = archived_cluster.get_mount(1) / "directory"
     for name, content in {**COMMITTED_FILES, "journaled": JOURNALED_CONTENT}.items():
@@ -173,7 +173,10 @@ def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
         assert describe_tree(directory.parent / "trees") == json.loads(path.read_text())
     archived_cluster.assert_consistent()
     # Releases before 0.3.0 refuse the disks from now on, and 0.3.0 after the finish.
-    assert read_stamp_version(archived_cluster, "node-0") == 3
+    stamps = sorted(archived_cluster.directory.glob("node-0/**/node.stamp"))
+    versions = [int.from_bytes(path.read_bytes()[8:12]) for path in stamps]
+    archived_version = 3 if "0.3.0" in request.node.callspec.id else 2
+    assert versions == [3] + [archived_version] * (len(stamps) - 1)
     archived_cluster.run_admin("upgrade", "finish", "--hosts")
     assert read_stamp_version(archived_cluster, "node-0") == 4
     archived_cluster.assert_consistent()

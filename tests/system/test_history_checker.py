@@ -254,6 +254,15 @@ def build_mixed_read(checksums):
     yield make_call("read_pages", 1, 2, details={"pages": checksums, "size": len(checksums)})
 
 
+@plant_violation("integrity", 2, 1.5)
+def build_mixed_read_of_copy(copy_time):
+    """Checksum 7 stands for a page that has only the start of its copied bytes."""
+    yield make_write(0, 0, "old", details={"pages": [1], "size": 1})
+    details = {"pages": [2], "size": 1, "prefix_pages": [[0, 7]]}
+    yield make_write(0, copy_time, "new", details=details)
+    yield make_call("read_pages", 1, 2, details={"pages": [7], "size": 1})
+
+
 @plant_violation("integrity", b"da", b"da\0\0", b"data!")
 def build_read_during_truncation(data):
     details = {"difference": describe_difference(data, b"data", 0)}

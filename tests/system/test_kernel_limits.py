@@ -25,7 +25,7 @@ directory = os.open(".", os.O_PATH)
 print(flush=True)
 input()
 os.fstat(directory)
-time.sleep(1.1)
+{}
 print(oct(os.fstat(directory).st_mode & 0o777))
 """
 
@@ -130,14 +130,18 @@ def test_a_ring_mkdir_of_a_moved_directory_fails_without_an_effect(mounts):
                 assert (remote / f"target/{index}").stat().st_ino == os.fstat(moved).st_ino
 
 
-@pytest.mark.large
-def test_a_stopped_mount_leaves_an_outdated_mode_for_a_second_at_most(cluster, mounts):
+def read_mode_beside_stopped_mount(cluster, mounts, statement, stop_seconds):
+    """Returns what the second fstat of MODE_CALLER shows after a remote chmod to 0o700.
+
+    The caller runs `statement` before that call, and the mount continues `stop_seconds` after the
+    caller does.
+    """
     local, remote = (mount / "directory" for mount in mounts)
     remote.mkdir(0o755)
     local.stat()
     mount_pid = cluster.list_targets()["host-0"]["pid"]
     with (
-        start_real_time_process(1, MODE_CALLER, cwd=local) as caller,
+        start_real_time_process(1, MODE_CALLER.format(statement), cwd=local) as caller,
         start_real_time_process(2, SPINNER) as spinner,
     ):
         time.sleep(2.5)  # The caller's first fstat then sends a request, and gets a timeout.
@@ -149,7 +153,18 @@ def test_a_stopped_mount_leaves_an_outdated_mode_for_a_second_at_most(cluster, m
         try:
             remote.chmod(0o700)
             spinner.kill()
-            time.sleep(1.5)  # The caller's second fstat begins while the mount is stopped.
+            time.sleep(stop_seconds)
         finally:
             os.kill(mount_pid, signal.SIGCONT)
-        assert caller.stdout.read() == b"0o700\n"
+        return caller.stdout.read()
+
+
+@pytest.mark.large
+def test_a_stopped_mount_leaves_an_outdated_mode_for_a_second_at_most(cluster, mounts):
+    assert read_mode_beside_stopped_mount(cluster, mounts, "time.sleep(1.1)", 1.5) == b"0o700\n"
+
+
+@pytest.mark.xfail(reason="a timeout starts when its caller resumes", strict=False)
+@pytest.mark.large
+def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
+    assert read_mode_beside_stopped_mount(cluster, mounts, "", 0.3) == b"0o700\n"

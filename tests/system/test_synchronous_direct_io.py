@@ -93,6 +93,17 @@ def test_aligned_direct_extension_at_the_position_is_not_overwritten(mounts, fil
     assert ((mounts[1] / "file").read_bytes() == b"a" * size + b"b" * max(result, 0)) is True
 
 
+@pytest.mark.xfail(reason="the mount does not guard aligned O_DIRECT overwrites", strict=False)
+@pytest.mark.parametrize("direct_io_mode", ["asynchronous"])
+def test_aligned_direct_overwrite_at_the_position_is_not_overwritten(mounts, direct_io_mode):
+    (mounts[1] / "file").write_bytes(bytes(2 * PAGESIZE))
+    with open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor:
+        assert write_with_ring(descriptor, b"a" * PAGESIZE, FILE_POSITION) == PAGESIZE
+        result = write_with_ring(descriptor, b"b" * PAGESIZE, FILE_POSITION)
+    assert result in (PAGESIZE, -errno.ESPIPE)
+    assert (mounts[1] / "file").read_bytes().count(b"a") == PAGESIZE
+
+
 def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):
     def measure_write_seconds():
         with open_ring() as run_request:

@@ -205,3 +205,16 @@ def test_outside_administrator_can_drain_and_query_the_space(container):
     container.run_inside("sh", "-c", 'echo more >> "$0"', container.path / "file")
     run_hivefs("drain", container.outside_path, "--timeout", "30")
     assert os.statvfs(container.outside_path).f_blocks > 0
+
+
+def test_outside_caller_that_waits_for_the_hive_can_be_killed(cluster, container):
+    """The first statfs of a mount waits for the hive."""
+    cluster.pause("node-*")
+    with subprocess.Popen(["stat", "--file-system", container.outside_path]) as process:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(2)
+            process.kill()
+            process.wait(25)
+        finally:
+            cluster.resume("node-*")

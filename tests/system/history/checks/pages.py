@@ -22,7 +22,9 @@ def check_pages(history, report):
         wrong_pages = set(enumerate(read.details["pages"]))
         for version in versions:
             wrong_pages.difference_update(enumerate(version.details["pages"]))
-            wrong_pages.difference_update(map(tuple, version.details.get("prefix_pages", ())))
+            # A partly copied page is valid only as long as no promise covers the whole copy.
+            if not history.timeline.find_promise(version, read):
+                wrong_pages.difference_update(map(tuple, version.details.get("prefix_pages", ())))
         description = f"pages {sorted(dict(wrong_pages))} belong to no current version"
         report.require(not wrong_pages, "integrity", description, *versions[3::-1], read)
         is_complete = any(read.details["size"] >= each.details["size"] for each in versions)
