@@ -1,4 +1,4 @@
-# A replaced sole voter founded an empty shard (partly open)
+# A replaced sole voter founded an empty shard
 
 **Found by** an independent tester (a model). With `--replicas 1`, a node from `init` started without its disk and its state directory. It served its shards as empty, and health was `ok`.
 Files that were drained meanwhile became unreadable once the original disk was back.
@@ -10,7 +10,7 @@ If so, an absent replica counts as lost, and its shard waits with `majority_lost
 
 **Cost.** One more field in `node.Sync`. Such a node needs `confirm-disk --accept-data-loss`, as it already did with its state directory.
 
-**What remains.** The first epoch ends about `gc_interval` after the pool's first write. Until then nothing is known. Nor is it if the replaced node was the control group's only voter, as in a pool of one or two nodes.
+**Superseded by** [1100](1100-a-sole-voter-waits-for-a-bootstrap.md), which closes what remained. The first epoch ends about `gc_interval` after the pool's first write. Until then nothing is known. Nor is it if the replaced node was the control group's only voter, as in a pool of one or two nodes.
 
 **Test.** `test_a_replaced_node_founds_no_empty_shard`. Its case without an epoch is an expected failure, as is `test_a_replaced_sole_control_voter_is_not_healthy`.
 Two older tests emptied the only replica of a chunk shard and expected it to serve unasked, which is this bug: `SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe`, and the reinstalled case of
