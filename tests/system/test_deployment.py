@@ -36,7 +36,7 @@ def test_debian_package_has_the_program_and_its_system_files(tmp_path):
     completion = prefix / "share/bash-completion/completions/hivefs"
     command = ["bash", "-c", script + '; echo "${COMPREPLY[@]}"', completion, prefix / "bin/hivefs"]
     assert run_command(*command, "node", "r").stdout.split() == ["run", "remove"]
-    assert run_command(*command, "host", "forget", "x", "--a").stdout == "--accept-data-loss\n"
+    assert run_command(*command, "host", "forget", "x", "--ac").stdout == "--accept-data-loss\n"
 
 
 class Machines:
