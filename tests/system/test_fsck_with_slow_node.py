@@ -1,4 +1,4 @@
-"""fsck and gc --wait beside a slow holder, for whose copies others stand in."""
+"""fsck and gc --wait beside a slow or restarted holder, for whose copies others stand in."""
 
 import itertools
 import os
@@ -33,3 +33,16 @@ def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
     write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
     cluster.drain(0)
     cluster.run_admin("gc", "--wait", timeout=20)
+
+
+def test_fsck_is_clean_just_after_a_restart(start_cluster):
+    """The extra voters keep the chunks of the outage until the holder has repaired its copies."""
+    cluster = start_cluster(nodes=5, hosts=1)
+    cluster.wait_until_healthy()
+    for node in ("node-1", "node-3"):
+        cluster.kill(node)
+        write_file(cluster.get_mount(0) / node, os.urandom(32 * MIB))
+        cluster.drain(0)
+        cluster.start(node)
+        assert cluster.query_admin("fsck", "--deep")["chunk_count"] > 0
+        cluster.assert_consistent()
