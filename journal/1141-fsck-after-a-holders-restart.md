@@ -14,3 +14,4 @@ or of a chunk that the index lacks, is still a problem.
 and `assert_consistent` require 0 after `gc --wait`. `DataLossTest` now does so too.
 
 **Test.** `UnsettledAuditTest.CopiesOfExtraVotersAreNoProblemAfterTheRestartOfAHolder`. Without the fix, the audit reports all 2,000 chunks as over-replicated, with no slow node.
+`test_fsck_is_clean_just_after_a_restart` fails on 0.3.0. With five nodes, a writer, restarts and slow links, 5 of 20 audits of 0.3.0 reported four or two copies, and none of 20 with the fix.
