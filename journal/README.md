@@ -3,7 +3,9 @@
 Each entry records one design decision or one bug: the problem, the options, the numbers and what failed.
 A later entry may supersede an earlier one. [docs/](../docs/) describes the product as it is.
 
-## Runtime, network and formats
+## Decisions
+
+### Runtime, network and formats
 
 - [001](001-concurrency-model.md) Concurrency model: coroutines on single-threaded loops
 - [020](020-event-loop-and-disk.md) The event loop and disk access on Linux
@@ -19,7 +21,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [225](225-format-evolution.md) Golden schemas and mixed versions
 - [264](264-revocation-limit.md) Revocations are bounded, not deleted
 
-## Consensus
+### Consensus
 
 - [030](030-consensus.md) Consensus: one small multi-Raft implementation
 - [031](031-restart-rule.md) The restart rule, without disk identities
@@ -31,14 +33,14 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [261](261-extra-voters.md) Five voters with three holders
 - [262](262-stopped-replicas.md) Replicas that stop at an undecodable entry
 
-## Placement and slow nodes
+### Placement and slow nodes
 
 - [050](050-placement.md) Shard counts and placement
 - [051](051-replica-moves.md) Moving replicas and distributing the map
 - [166](166-lagging-replicas.md) A third replica that is alive but slow
 - [220](220-slow-nodes.md) One slow node
 
-## Chunks and their storage
+### Chunks and their storage
 
 - [040](040-containers.md) Containers and their recovery
 - [041](041-chunk-index.md) The chunk index
@@ -52,9 +54,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [150](150-chunk-table.md) The chunk index as sorted runs
 - [153](153-index-backpressure.md) Bounding the index's memtable, and the stalls of fsck
 - [162](162-hot-chunks.md) Hot chunks
-- [219](219-lost-chunks.md) Lost chunks and replica moves
+- [219](219-lost-chunks.md) Lost chunks and replica moves (superseded by 1200)
 
-## Garbage collection and fsck
+### Garbage collection and fsck
 
 - [002](002-references-and-gc.md) References and garbage collection
 - [005](005-audit-and-rechunking.md) Online fsck and re-chunking
@@ -62,7 +64,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [154](154-counting-and-fsck-at-scale.md) Reference counting, restart and fsck at 2 billion chunks
 - [216](216-gc-after-data-loss.md) GC after an accepted data loss
 
-## Disks and space
+### Disks and space
 
 - [111](111-full-pools-and-operator-gaps.md) Full pools, lost sole replicas and revocation
 - [114](114-waiting-for-space.md) Full disks and exhausted pools
@@ -71,7 +73,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [214](214-damaged-stores.md) Short scans, and rebuilding a damaged store
 - [217](217-review-of-rebuilds.md) Review of rebuilds, quarantines and accepted losses
 
-## Metadata, ownership and locks
+### Metadata, ownership and locks
 
 - [003](003-metadata-operations.md) Metadata operations: one set of steps for three paths
 - [007](007-reads-behind-a-blocked-owner.md) Reads behind an owner that answers but cannot commit
@@ -89,7 +91,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [201](201-fewer-namespace-paths.md) Fewer paths for rename and unlink
 - [202](202-departed-journals.md) Departed journals
 
-## The host's journal and recovery
+### The host's journal and recovery
 
 - [072](072-journal-format.md) The journal's format
 - [080](080-omitting-confirmed-chunks.md) Omitting confirmed chunks from the journal
@@ -100,7 +102,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [207](207-refused-records.md) A refused record costs its file
 - [208](208-salvage-in-a-running-mount.md) Salvage in a running mount, and exports that are right or marked
 
-## The host's write and read paths
+### The host's write and read paths
 
 - [082](082-write-flow-control.md) Write flow control
 - [083](083-push-batching.md) Push batching
@@ -114,7 +116,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [210](210-fewer-write-heuristics.md) Two heuristics of fsync are removed, and three aborts
 - [211](211-end-of-a-salvage.md) The end of a salvage, and names that an eviction discards
 
-## FUSE and the kernel's caches
+### FUSE and the kernel's caches
 
 - [073](073-fuse-adapter.md) The FUSE adapter
 - [074](074-killed-processes.md) Killed callers and killed mounts
@@ -148,7 +150,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [193](193-commit-points.md) A killed caller's request: cancelled or completed, never abandoned
 - [253](253-exit-of-a-killed-mount.md) The exit of a killed mount
 
-## Performance
+### Performance
 
 - [004](004-baseline.md) The baseline
 - [026](026-peer-comparison.md) Comparing with the peers
@@ -158,7 +160,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [141](141-write-rooflines.md) Rooflines of the write rows
 - [237](237-measurements-of-0.1.0.md) The measurements of 0.1.0, with their history
 
-## Scale
+### Scale
 
 - [006](006-scale-runs.md) What the scale runs showed
 - [151](151-billions-of-chunks.md) Two billion chunks and 100 million files
@@ -166,7 +168,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [163](163-storm-bystanders.md) Bystanders in a replay storm
 - [164](164-large-pool-batches.md) Duplicates on 24 nodes
 
-## Testing
+### Testing
 
 - [023](023-power-loss-simulator.md) Power loss for real processes
 - [052](052-local-cluster.md) The local cluster launcher
@@ -201,13 +203,27 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [297](297-verification-of-the-narrowed-gaps.md) Verification after the narrowed kernel gaps, five voters and zstd
 - [276](276-readers-of-a-discarded-version.md) Readers of a discarded version
 
-## Operation
+### Operation
 
 - [236](236-health-and-metrics.md) What health means, advice that works, and request metrics
 - [238](238-trying-the-manual.md) Trying the deployment guide and the runbook
 - [277](277-planned-stops.md) Planned stops
 
-## Bugs of release 0.2.0 and of its fixes: file content and pages
+### Decisions of release 0.4.0
+
+- [1000](1000-concurrent-checks.md) The checks run as concurrent stages
+- [1003](1003-compiler-cache-across-checkouts.md) The compiler cache hits between checkouts
+- [1023](1023-mount-and-lock-plumbing.md) One way to mount, one reader of mount tables, and checked mutexes
+- [1044](1044-classes-of-file-coherence.md) `FileCoherence` becomes a class for each concern
+- [1062](1062-classes-of-name-coherence.md) Name coherence as classes that own their state
+- [1080](1080-feature-levels.md) Feature levels
+- [1142](1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
+- [1203](1203-a-file-per-metadata-operation.md) A file for each metadata operation
+- [1210](1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
+
+## Bugs
+
+### Bugs of release 0.2.0 and of its fixes: file content and pages
 
 - [300](300-refused-ring-write-truncated-a-file.md) A refused io_uring write truncated another host's data
 - [301](301-ring-append-overwrote-data.md) An io_uring append overwrote another host's data
@@ -239,7 +255,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [330](330-rechunking-passed-as-an-overwrite.md) Re-chunking and a `touch` passed as an overwrite
 - [331](331-copy-hung-in-a-full-pool.md) `cp` of an uncommitted file hung in a full pool
 
-## Bugs of release 0.2.0 and of its fixes: consensus and metadata
+### Bugs of release 0.2.0 and of its fixes: consensus and metadata
 
 - [340](340-restored-first-node.md) A restored first node led alone
 - [341](341-several-restored-voters.md) Restored voters, old membership changes, and a sole voter's last frames
@@ -256,7 +272,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [352](352-health-after-an-accepted-loss.md) Health was `ok` after an accepted loss
 - [353](353-lag-at-scale.md) Three limits at scale that remain
 
-## Bugs of release 0.2.0 and of its fixes: chunks and nodes
+### Bugs of release 0.2.0 and of its fixes: chunks and nodes
 
 - [360](360-restored-data-disk.md) A restored data disk was never repaired
 - [361](361-unverified-sole-copy.md) A host dropped good bytes in favour of one unverified copy
@@ -274,7 +290,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [373](373-two-delays-that-remain.md) Two delays that remain
 - [374](374-flapping-leader-stalled-reads.md) A leader with a flapping link stalled reads for 12 s
 
-## Bugs of release 0.2.0 and of its fixes: journals and recovery
+### Bugs of release 0.2.0 and of its fixes: journals and recovery
 
 - [380](380-damaged-rename.md) A damaged rename record deleted a committed file
 - [381](381-damage-to-the-last-sync.md) Damage to the journal's last sync passed as a torn tail
@@ -301,7 +317,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [402](402-applied-rename-listed-as-unapplied.md) A rename was both applied and listed as unapplied
 - [403](403-failures-without-records.md) Four old failures whose records were gone
 
-## Bugs of release 0.2.0 and of its fixes: access, mount points and commands
+### Bugs of release 0.2.0 and of its fixes: access, mount points and commands
 
 - [410](410-changes-derived-before-a-wait.md) A waiting `chmod` reverted another host's ACL
 - [411](411-clock-read-before-a-wait.md) A waiting `touch` moved the modify time back
@@ -332,7 +348,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [725](725-memory-of-direct-reads.md) A large direct read was buffered whole
 - [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership
 
-## Bugs of release 0.2.0 and of its fixes: names and permissions
+### Bugs of release 0.2.0 and of its fixes: names and permissions
 
 - [450](450-permission-checks-of-waiting-name-changes.md) A user's waiting `unlink` removed root's file from a sticky directory
 - [451](451-unlinks-after-a-link-without-a-thread-id.md) Consecutive unlinks gave `ESTALE` on a mount in its own PID namespace
@@ -435,7 +451,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
-- [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [780](780-signal-after-a-writeback.md) A write failed after a writeback had stored some of its bytes (partly open)
 - [800](800-synchronous-direct-io.md) io_uring writes at the position still overwrote each other (partly open)
 - [801](801-moves-before-a-repeated-call.md) `..` stayed old after a remote move and a local `rename` or `mkdir` (partly open)
@@ -457,7 +472,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`
 - [782](782-timeout-for-an-unknown-page.md) A write waited only 100 ms for a drop on a mount that cannot reach its nodes
 - [783](783-updates-beside-a-waiting-write.md) A waiting cached write blocked each `stat` of its file (partly open)
-- [784](784-direct-io-for-hidden-callers.md) A timeout still decided the bytes of a hidden reader (partly open)
+- [784](784-direct-io-for-hidden-callers.md) A timeout still decided the bytes of a hidden reader (superseded by 1020)
 - [785](785-pinned-pages-on-ext4.md) The lost direct read into a mapping cannot be reported (open)
 - [765](765-newer-map-of-a-fork.md) The newer map of a fork hid the later nodes
 - [766](766-fsck-after-a-lost-directory-rename.md) `fsck` named intact files after a lost rename of a directory
@@ -507,30 +522,53 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
 - [871](871-a-third-rare-mutation.md) A third mutation depended on rare seeds
 - [872](872-transient-wait-in-a-test-setup.md) A test took a transient wait for a blocked thread
-- [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed
 - [940](940-mkdir-of-a-moved-directory.md) `mkdir` of a moved directory got `ESTALE` beside a `rename` (partly open)
 - [941](941-covered-copy-stopped-propagation.md) A covered read-only copy kept the new mount from all namespaces (partly open)
 - [942](942-writeback-undid-a-truncating-open.md) A writeback undid an open with `O_TRUNC`
 - [985](985-emulator-hangs-on-patched-code.md) The emulated machine hung while it booted
-- [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (open)
 - [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed (open)
 - [960](960-elected-leader-taken-for-an-outage.md) A host took an elected leader's first commit for an outage
 - [961](961-chance-marks-among-stalls.md) A node is marked by chance while all nodes stall (partly open)
 - [962](962-readahead-delayed-other-reads.md) Readahead delayed other reads on a slow link
 - [963](963-sole-peer-timeout-outlasted-its-reason.md) The timeout for a sole peer outlasted its reason
-- [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (partly open)
-- [944](944-close-of-a-reader-keeps-locks.md) The close of a read-only descriptor keeps the locks of other descriptors (open)
-- [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (partly open)
+- [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (superseded by 1202)
+- [944](944-close-of-a-reader-keeps-locks.md) The close of a read-only descriptor keeps the locks of other descriptors (superseded by 1043)
+- [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (superseded by 1100)
 - [996](996-disk-busy-after-the-node-ended.md) A test's `umount` of a stopped node's disk got `EBUSY`
-- [945](945-slow-probe-of-the-readable-size.md) On a busy machine, `fstat` still reported bytes that could not be read yet (partly open)
-- [986](986-creation-beneath-a-submount.md) `mkdir` and `link` acted beneath the submount of a moved directory (partly open)
+- [945](945-slow-probe-of-the-readable-size.md) On a busy machine, `fstat` still reported bytes that could not be read yet (superseded by 1021)
+- [986](986-creation-beneath-a-submount.md) `mkdir` and `link` acted beneath the submount of a moved directory (superseded by 1060)
 - [987](987-truncating-open-failed-an-fsync.md) In a full pool, an open with `O_TRUNC` made the next `fsync` fail
 - [988](988-read-only-copy-in-the-own-namespace.md) A read-only copy in the mount's own namespace was writable after a crash
 - [989](989-gc-waited-on-a-slow-former-leader.md) GC waited on a slow former leader
 - [990](990-restart-forgotten-behind-a-rename.md) A restarted `rename` got `ESTALE` behind two others during an outage (open)
 - [991](991-majority-lost-in-a-partition.md) In a partition, `majority_lost` advised an avoidable loss
-- [992](992-forget-with-a-fast-clock.md) After `host forget` with a fast clock elsewhere, the name stays refused (open)
+- [992](992-forget-with-a-fast-clock.md) After `host forget` with a fast clock elsewhere, the name stays refused (superseded by 1103)
 - [997](997-moves-off-a-first-disk.md) Moving containers used up the journal reserve, and repeated failed moves
 - [998](998-audit-awaited-a-leaving-replica.md) An audit held GC for 20 s while it awaited a leaving replica
-- [994](994-truncating-open-drops-a-later-store.md) An open with `O_TRUNC` drops a mapped store that follows a concurrent extension (open)
+- [994](994-truncating-open-drops-a-later-store.md) An open with `O_TRUNC` drops a mapped store that follows a concurrent extension (superseded by 1040)
 - [999](999-unsynced-append-looked-misplaced.md) An unsynced append that a power cut removed looked like a wrong read (no bug)
+
+### Bugs of release 0.3.0
+
+- [1001](1001-rocksdb-threads-and-workspace.md) RocksDB's subcompaction threads, and the space for level 0
+- [1002](1002-unused-journal-blocks.md) A mount skips unreadable journal blocks that it does not need
+- [1020](1020-serve-only-visible-callers.md) Serve only callers that the mount can inspect
+- [1021](1021-size-probe-by-file-handle.md) `stat` reported bytes that could not be read yet
+- [1022](1022-narrower-position-guard.md) A narrower guard for positions that io_uring does not advance
+- [1040](1040-truncation-under-the-inode-lock.md) An open with `O_TRUNC` truncates under the inode lock
+- [1041](1041-calls-at-an-outdated-size.md) A plain write at an outdated size got `EINTR`
+- [1042](1042-exact-count-of-a-copy.md) An interrupted copy had copied more than it reported
+- [1043](1043-each-close-sends-flush.md) Each close sends `FLUSH`
+- [1060](1060-mounts-below-a-moved-directory.md) A creation through a symlink acted beneath the submount of a moved directory
+- [1061](1061-orphans-kept-by-cached-entries.md) Cached entries kept removed directories and FIFOs from GC
+- [1100](1100-a-sole-voter-waits-for-a-bootstrap.md) A sole voter waits for a bootstrap
+- [1101](1101-revocations-need-a-majority.md) A new process needs a majority of its configured nodes
+- [1102](1102-hosts-remember-the-last-node-id.md) Hosts remember the pool's last node id
+- [1103](1103-revocation-by-generation.md) `host forget` revokes by generation
+- [1140](1140-reaper-discarded-a-silent-owners-orphan.md) An eviction exported an undamaged file as `.incomplete`
+- [1141](1141-fsck-after-a-holders-restart.md) `fsck` reported temporary copies as a problem after a restart
+- [1200](1200-timeouts-failed-reads.md) Two timeouts turned an outage into an error
+- [1201](1201-change-of-many-open-files.md) A change of many open files stalled their host
+- [1202](1202-records-keep-a-later-change-time.md) An overtaken record moved a file's change time back
+- [1204](1204-rack-tolerance-of-a-full-pool.md) An outage ended a full pool's rack tolerance for good
+- [1205](1205-prefixes-of-a-direct-copy.md) The audit rejected a valid prefix of a direct copy (no bug)
