@@ -111,7 +111,6 @@ def test_an_outdated_refusal_does_not_block_a_disconnected_host(start_cluster):
             cluster.heal("host-0")
 
 
-@pytest.mark.xfail(reason="a leader drops a space report that takes over 300 ms", strict=False)
 def test_a_late_space_report_refuses_metadata(start_cluster):
     cluster = start_cluster(hosts=1, metadata_shards=1, disks=2, fault_injection=True)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)

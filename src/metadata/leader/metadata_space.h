@@ -1,6 +1,10 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "metadata/leader/shard_context.h"
+#include "protocol/chunk_admin.h"
 
 namespace hivefs::metadata {
 
@@ -14,10 +18,14 @@ class MetadataSpace {
 
  private:
   Task<> RefreshWhileUsed();
+  Task<> RefreshNode(NodeInfo node);
 
   const ShardContext& context_;
   bool is_used_ = false;
   bool is_exhausted_ = false;
+  std::map<NodeId, FirstDiskLevel> levels_;  // A node whose level is unknown has no entry.
+  std::set<NodeId> queried_nodes_;           // Each has one request in `requests_`.
+  TaskScope requests_;
   TaskScope scope_;
 };
 
