@@ -162,6 +162,9 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   writer.AddMetric("available_bytes", status.totals.space.available_bytes, "Free space, as in df.");
   writer.AddMetric("condemned_bytes", status.totals.condemned_bytes, "Chunks that await GC.");
   writer.AddMetric("chunks", status.totals.chunk_count, "Distinct chunks.");
+  const MissingCopies& missing = status.totals.missing_copies;
+  writer.AddMetric("under_replicated_chunks", missing.chunk_count, "Chunks that lack a copy.");
+  writer.AddMetric("missing_copy_bytes", missing.byte_count, "Disk space that healing needs.");
   if (status.control) {
     const GcProgress& gc = status.control->gc;
     writer.AddMetric("gc_epochs_total", gc.finished_epoch, "Finished GC epochs.");

@@ -67,6 +67,7 @@ void ComputeTotals(PoolStatus& status) {
         std::chrono::seconds(1 + (repair_bytes / report.repair_bytes_per_second));
     status.remaining_repair_time = std::max(remaining, status.remaining_repair_time.value_or(0s));
   }
+  totals.missing_copies = CountMissingCopies(status.map, status.reports);
   totals.space = ComputePoolSpace(status.map, node_spaces);
 }
 

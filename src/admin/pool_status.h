@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/hosts.h"
+#include "admin/missing_copies.h"
 #include "control/node_requests.h"
 #include "protocol/control.h"
 #include "protocol/metadata_admin.h"
@@ -40,6 +41,7 @@ struct PoolTotals {
   StorageSpace space;  // See ComputePoolSpace.
   uint64_t repair_count = 0;
   uint64_t unrepairable_count = 0;
+  MissingCopies missing_copies;
   uint64_t uploaded_bytes = 0;
   uint64_t read_bytes = 0;
 };

@@ -168,6 +168,8 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
           {"rechunk_count", status.metadata.rechunk_count},
           {"uploaded_bytes", totals.uploaded_bytes},
           {"read_bytes", totals.read_bytes},
+          {"under_replicated_chunk_count", totals.missing_copies.chunk_count},
+          {"missing_copy_bytes", totals.missing_copies.byte_count},
           {"repair_count", totals.repair_count},
           {"remaining_repair_seconds", repair_time ? JsonValue(*repair_time / 1s) : JsonValue()},
           {"shard_count", status.map.ListShards().size()},
@@ -230,6 +232,11 @@ std::string FormatPoolStatus(const PoolStatus& status) {
                                           busy_hosts.size())});
   }
   std::ranges::move(DescribeSpace(status), std::back_inserter(rows));
+  if (const MissingCopies& missing = status.totals.missing_copies; missing.chunk_count != 0) {
+    rows.push_back({"Copies:", fmt::format("{} of {} chunks lack a copy; healing needs {}",
+                                           missing.chunk_count, status.totals.chunk_count,
+                                           FormatSize(missing.byte_count))});
+  }
   if (status.control) {
     const GcProgress& gc = status.control->gc;
     rows.push_back(

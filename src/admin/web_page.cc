@@ -117,6 +117,8 @@ function renderStatus(status) {
     ["Deduplication", status.deduplication_ratio?.toFixed(2).concat("x") ?? "unknown"],
     [`Stored, ${status.replica_count} replicas`, formatSize(status.stored_bytes)],
     ["Available", formatSize(status.available_bytes)],
+    ["Chunks that lack a copy", String(status.under_replicated_chunk_count)],
+    ["Healing needs", formatSize(status.missing_copy_bytes)],
   ].map(([label, value]) => createElement("div", label, createElement("strong", value))));
 
   const hosts = status.hosts ?? [];
