@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 // After a loss of committed entries, every epoch is refused until a recount.
 constexpr uint64_t kMaxRefusalCount = 5;
+// While a node is nearly full, the pause between epochs is gc_interval / kLowSpacePauseDivisor.
+constexpr int kLowSpacePauseDivisor = 60;
+constexpr Duration kMinLowSpacePause = 1s;
 
 struct ShardEpochs {
   uint64_t max_delivered_epoch = 0;  // Over all chunk shards, counting a partial delivery.
@@ -62,11 +65,12 @@ Status CheckShardEpochs(const ShardEpochs& epochs, uint64_t epoch) {
 }  // namespace
 
 GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
-                   std::function<bool()> has_forked_replicas)
+                   std::function<bool()> has_forked_replicas, std::function<bool()> is_space_low)
     : router_(router),
       replica_(replica),
       state_(state),
       has_forked_replicas_(std::move(has_forked_replicas)),
+      is_space_low_(std::move(is_space_low)),
       proposed_epoch_(state.gc_progress().started_epoch) {
   tasks_.Spawn(RunRequestedEpochs());
   tasks_.Spawn(RequestPeriodicEpochs(interval));
@@ -131,11 +135,25 @@ Task<Status> GcDriver::AwaitShardLeaders() {
 
 Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   constexpr Duration kMinInterval = 10ms;
+  Duration epoch_duration{};
   while (true) {
-    co_await SleepFor(std::max(interval, kMinInterval));
+    // Pausing for `epoch_duration` keeps the additional epochs from taking over half of the time.
+    co_await PauseBetweenEpochs(std::max(interval, kMinInterval), epoch_duration);
+    const TimePoint start_time = GetTime();
     const Result<bool> has_work = co_await HasPendingWork();
     const bool is_requested = std::exchange(has_deferred_request_, false);
     if (is_requested || !has_work.ok() || *has_work) std::ignore = co_await RunFreshEpoch();
+    epoch_duration = GetTime() - start_time;
+  }
+}
+
+Task<> GcDriver::PauseBetweenEpochs(Duration interval, Duration min_pause) {
+  const Duration check_interval = std::max(interval / kLowSpacePauseDivisor, kMinLowSpacePause);
+  for (Duration elapsed{}; elapsed < interval;) {
+    const Duration duration = std::min(check_interval, interval - elapsed);
+    co_await SleepFor(duration);
+    elapsed += duration;
+    if (elapsed >= min_pause && is_space_low_()) break;
   }
 }
 

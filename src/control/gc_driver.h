@@ -15,7 +15,7 @@ namespace hivefs {
 class GcDriver {
  public:
   GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
-           std::function<bool()> has_forked_replicas);
+           std::function<bool()> has_forked_replicas, std::function<bool()> is_space_low);
 
   Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
@@ -31,6 +31,8 @@ class GcDriver {
 
  private:
   Task<> RequestPeriodicEpochs(Duration interval);
+  // Sleeps for `interval`. While space is low, it returns earlier, but not before `min_pause`.
+  Task<> PauseBetweenEpochs(Duration interval, Duration min_pause);
   Task<Result<bool>> HasPendingWork();
   // Returns an epoch whose seals all follow this call.
   uint64_t RequestEpoch();
@@ -44,6 +46,7 @@ class GcDriver {
   Replica& replica_;
   ControlState& state_;
   const std::function<bool()> has_forked_replicas_;
+  const std::function<bool()> is_space_low_;
   uint64_t requested_epoch_ = 0;
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.
   bool has_deferred_request_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "async/notifier.h"
@@ -28,6 +29,10 @@ class PlacementDriver {
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
   // As of the last round.
   bool HasForkedReplicas() const;
+  bool HasNearlyFullNode() const {
+    return std::ranges::any_of(reports_,
+                               [](const auto& entry) { return entry.second.IsNearlyFull(); });
+  }
   // See ControlStatus. Returns 0 if there is none.
   uint64_t GetSettledMapVersion() const {
     return did_every_node_report_ ? settled_map_version_ : 0;
