@@ -6,6 +6,9 @@ Continues [952](952-late-space-reports.md).
 
 **Fix.** Each node has its own request, with a timeout of 2 s, and its last report holds meanwhile. A slow or silent node thus delays no other node's report.
 
-**Still open.** A chunk leader drops a report that takes over 300 ms, and then admits uploads without regard to that node.
+A chunk leader likewise took a report that was 300 ms late for unlimited space. Its request now also lasts up to 2 s. An upload still waits at most 300 ms,
+and then uses the node's previous report, so a slow node delays no upload for longer than before. `RepairsDoNotStarveTheLogOfASlowNode`, which stopped the earlier attempt, passes.
 
-**Test.** `test_a_late_space_report_refuses_metadata`, which fails on release 0.3.0.
+**Still open.** A node whose replies take over 2 s cannot be told from an unreachable one, and limits nothing. While a report is late, uploads can exceed the budget of the previous report.
+
+**Test.** `test_a_late_space_report_refuses_metadata`, which fails on release 0.3.0, and `ALateReportOfAFullNodeRefusesUploads`, which fails without the change to the chunk leader.

@@ -5,7 +5,8 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kSpaceRequestTimeout = 300ms;
+constexpr Duration kMaxReportWait = 300ms;  // For an upload.
+constexpr Duration kSpaceRequestTimeout = 2s;
 constexpr Duration kAvailableReportLifetime = 1s;
 constexpr Duration kFullReportLifetime = 100ms;
 
@@ -29,13 +30,15 @@ Future<SpaceLevel> SpaceMonitor::CheckNode(NodeId node, uint64_t upload_bytes) {
   if ((is_expired || space.budget_bytes < 0) && !std::exchange(space.is_refreshing, true)) {
     std::ignore = scope_.Submit([this, node] { return RefreshNode(node); });
   }
-  if (space.budget_bytes < 0 || (is_expired && space.level != SpaceLevel::kAvailable)) {
-    return space.waiters.emplace_back().GetFuture();
-  }
+  const bool needs_report =
+      space.budget_bytes < 0 || (is_expired && space.level != SpaceLevel::kAvailable);
+  if (needs_report && !space.is_report_late) return space.waiters.emplace_back().GetFuture();
   return MakeReadyFuture(space.level);
 }
 
 Task<> SpaceMonitor::RefreshNode(NodeId node) {
+  TaskScope timer_scope;
+  timer_scope.Spawn(MarkReportLateAfterDelay(node));
   const ChunkSpace report =
       (co_await FetchSpace(node)).value_or(ChunkSpace{.available_bytes = INT64_MAX});
   // Every node may lead shards that store bytes on `node`.
@@ -52,8 +55,20 @@ Task<> SpaceMonitor::RefreshNode(NodeId node) {
     space.expiry_time = GetTime() + kFullReportLifetime;
   }
   space.is_refreshing = false;
-  for (const Promise<SpaceLevel>& waiter : std::exchange(space.waiters, {}))
-    waiter.SetValue(space.level);
+  space.is_report_late = false;
+  space.ResumeWaiters();
+}
+
+Task<> SpaceMonitor::MarkReportLateAfterDelay(NodeId node) {
+  co_await SleepFor(kMaxReportWait);
+  const MutexLock lock(mutex_);
+  NodeSpace& space = nodes_[node];
+  space.is_report_late = true;
+  space.ResumeWaiters();
+}
+
+void SpaceMonitor::NodeSpace::ResumeWaiters() {
+  for (const Promise<SpaceLevel>& waiter : std::exchange(waiters, {})) waiter.SetValue(level);
 }
 
 Task<std::optional<ChunkSpace>> SpaceMonitor::FetchSpace(NodeId node) {

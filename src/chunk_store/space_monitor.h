@@ -17,7 +17,8 @@ enum class SpaceLevel : uint8_t {
 
 // Tracks the free space of this node and its peers, so that a leader refuses an upload that its
 // followers could not store: such an entry would block the log, and with it deletion. It asks only
-// on demand, and more often as a node fills. An unreachable node does not limit uploads.
+// on demand, and more often as a node fills. While a report is late, the
+// previous one holds. A node whose request fails or times out does not limit uploads.
 class SpaceMonitor {
  public:
   SpaceMonitor(ShardRouter& router, NodeId local_node, const ContainerTable& containers)
@@ -33,11 +34,15 @@ class SpaceMonitor {
     int64_t budget_bytes = -1;  // What this node may upload before it must ask again.
     TimePoint expiry_time;
     bool is_refreshing = false;
+    bool is_report_late = false;  // Uploads use `level` instead of waiting for the report.
     std::vector<Promise<SpaceLevel>> waiters;
+
+    void ResumeWaiters();
   };
 
   Future<SpaceLevel> CheckNode(NodeId node, uint64_t upload_bytes);
   Task<> RefreshNode(NodeId node);
+  Task<> MarkReportLateAfterDelay(NodeId node);
   Task<std::optional<ChunkSpace>> FetchSpace(NodeId node);
 
   ShardRouter& router_;

@@ -203,7 +203,24 @@ TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
   EXPECT_GT(GetNodeStatistics(1).available_bytes, 0);
 }
 
-// The parameter is the errno of each append.
+TEST_F(ChunkPoolTest, ALateReportOfAFullNodeRefusesUploads) {
+  StartPool();
+  nodes_[1]->Kill();
+  options_.capacity_bytes = 8 * kMiB;
+  StartNode(1);
+  simulator_.RunFor(5s);
+  MoveLeader(0);
+  Status status;
+  while (status.ok()) status = StoreChunks(MakeChunks(4, kFillChunkBytes));
+  ASSERT_EQ(status.code(), ErrorCode::kNoSpace);
+
+  simulator_.fabric().latency() = {.minimum = 160ms, .maximum = 161ms};
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    simulator_.RunFor(1s);
+    EXPECT_EQ(StoreChunks(MakeChunks(1, kFillChunkBytes)).code(), ErrorCode::kNoSpace);
+  }
+}
+
 TEST_F(ChunkPoolTest, CompactionOfSmallChunksEndsInANearlyFullPool) {
   StartPool({.node_count = 1,
              .replica_count = 1,
@@ -219,6 +236,7 @@ TEST_F(ChunkPoolTest, CompactionOfSmallChunksEndsInANearlyFullPool) {
   EXPECT_EQ(GetNodeStatistics(0).counters.compacted_bytes, compacted_bytes);
 }
 
+// The parameter is the errno of each append.
 class FailedAppendTest : public ChunkPoolTest, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Errors, FailedAppendTest, testing::Values(EIO, ENOSPC));
