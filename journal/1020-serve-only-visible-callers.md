@@ -38,6 +38,9 @@ and asynchronous direct I/O carry the id of the thread that starts them. An io_u
 process. An exiting thread closes its descriptors before it loses its id. Kernel threads (loop, nfsd) have ids in the
 initial namespace, so only a mount in a container refuses them.
 
+That list missed a kernel thread that acts for a process inside the container: a workqueue runs `IOCB_CMD_FSYNC`. Each AIO sync
+on a container's mount got `EACCES`, whereas 0.3.0 served it. A sync needs no inspection, so `FSYNC` and `FSYNCDIR` are exempt.
+
 ## What remains
 
 A descriptor that is passed out of the namespace can still read cached pages, because the kernel sends no

@@ -31,6 +31,8 @@ bool IsRefusedAsOutsideCaller(const FuseMessageReader::Message& message) {
   if (message.thread_id != 0 || !HasWaitingCaller(message.opcode)) return false;
   switch (message.opcode) {
     case FUSE_DESTROY:
+    case FUSE_FSYNC:  // A kernel thread runs the sync of an AIO request, whoever has submitted it.
+    case FUSE_FSYNCDIR:
     case FUSE_FLUSH:   // It ends the locks of a descriptor that was passed to such a caller.
     case FUSE_STATFS:  // The kernel caches nothing of the reply.
     case FUSE_WRITE:   // HandleWrite refuses all but writebacks, and drops the pages of the write.

@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from harness.async_io import FILE_POSITION, requires_x86_64, write_with_ring
+from harness.async_io import FILE_POSITION, requires_x86_64, sync_with_aio, write_with_ring
 from harness.commands import HIVEFS, run_command, run_hivefs
 from harness.containers import mount_in_container
 from harness.posix import USER_ID, expect_errno, requires_root
@@ -181,6 +181,14 @@ def test_descriptor_that_is_passed_outside_is_refused(container, mounts, flags, 
     with open(mounts[1] / "file", "r+b") as file:  # The close has ended the ownership.
         assert file.read() == b"content"
         file.write(b"!")
+
+
+@requires_x86_64
+@pytest.mark.parametrize(("name", "flags"), [("file", os.O_RDWR), ("directory", os.O_RDONLY)])
+def test_aio_sync_is_served(container, name, flags):
+    """A kernel thread sends the request, so its thread id is 0 for a submitter in any namespace."""
+    with receive_descriptor(container, name, flags) as descriptor:
+        assert sync_with_aio(descriptor) == 0
 
 
 def test_refused_write_does_not_reach_a_dirty_mapping(container, mounts):

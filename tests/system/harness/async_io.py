@@ -18,7 +18,7 @@ FILE_POSITION = -1  # As the offset of an io_uring request.
 IOSQE_FIXED_FILE, IOSQE_IO_HARDLINK = 1, 8
 IORING_REGISTER_FILES = 2
 IORING_OFF_SQES = 0x10000000
-IOCB_CMD_PWRITE = 1
+IOCB_CMD_PWRITE, IOCB_CMD_FSYNC = 1, 2
 PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
@@ -154,11 +154,21 @@ def read_with_ring(descriptor, length, offset):
 
 def write_with_aio(descriptor, data, offset, flags=0, submit=invoke_system_call):
     """Returns the write's count or negative errno. `submit` makes the call io_submit."""
+    buffer = ctypes.create_string_buffer(data)
+    fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset)
+    return run_aio_request(fields, submit)
+
+
+def sync_with_aio(descriptor):
+    """Returns 0 or a negative errno."""
+    return run_aio_request((0, IOCB_CMD_FSYNC, descriptor, 0, 0, 0), invoke_system_call)
+
+
+def run_aio_request(fields, submit):
+    """`fields` has the flags, opcode, descriptor, buffer address, length and offset of an iocb."""
     context = ctypes.c_ulong()
     invoke_system_call(SYS_IO_SETUP, 1, ctypes.addressof(context))
     try:
-        buffer = ctypes.create_string_buffer(data)
-        fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset)
         request = ctypes.create_string_buffer(struct.pack("12xIH2xIQQq16x", *fields))
         pointer = ctypes.c_void_p(ctypes.addressof(request))
         submit(SYS_IO_SUBMIT, context.value, 1, ctypes.addressof(pointer))
