@@ -217,6 +217,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1044](1044-classes-of-file-coherence.md) `FileCoherence` becomes a class for each concern
 - [1062](1062-classes-of-name-coherence.md) Name coherence as classes that own their state
 - [1080](1080-feature-levels.md) Feature levels
+- [1120](1120-gc-pause-under-space-pressure.md) GC pauses for 1 s while a node is nearly full
+- [1121](1121-count-of-missing-copies.md) Status counts the chunks that lack a copy
+- [1123](1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (open)
 - [1142](1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
 - [1203](1203-a-file-per-metadata-operation.md) A file for each metadata operation
 - [1210](1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
@@ -510,7 +513,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk left the pool full
 - [950](950-start-on-a-full-first-disk.md) A node aborted at its start on a full first disk
 - [951](951-gc-exit-status-in-an-exhausted-pool.md) `gc --wait` exited 0 and freed nothing
-- [952](952-late-space-reports.md) A slow node counts as having unlimited space (open)
+- [952](952-late-space-reports.md) A slow node counts as having unlimited space (superseded by 1122)
 - [953](953-holes-filled-the-first-disks.md) Holes filled the first disks
 - [954](954-rechunking-exhausted-the-reserve.md) Re-chunking exhausted the reserve
 - [955](955-gc-failed-beside-a-slow-node.md) `gc --wait` failed after a slow node had settled
@@ -565,8 +568,10 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1101](1101-revocations-need-a-majority.md) A new process needs a majority of its configured nodes
 - [1102](1102-hosts-remember-the-last-node-id.md) Hosts remember the pool's last node id
 - [1103](1103-revocation-by-generation.md) `host forget` revokes by generation
+- [1122](1122-late-space-reports.md) A late space report counts
 - [1140](1140-reaper-discarded-a-silent-owners-orphan.md) An eviction exported an undamaged file as `.incomplete`
 - [1141](1141-fsck-after-a-holders-restart.md) `fsck` reported temporary copies as a problem after a restart
+- [1143](1143-blocked-tasks-on-linux-6.1.md) Two blocked tasks on Linux 6.1 were not reproduced (open)
 - [1200](1200-timeouts-failed-reads.md) Two timeouts turned an outage into an error
 - [1201](1201-change-of-many-open-files.md) A change of many open files stalled their host
 - [1202](1202-records-keep-a-later-change-time.md) An overtaken record moved a file's change time back

@@ -1,3 +1,4 @@
+#include "protocol/metadata_admin.h"
 #include "unit/pool/pool_fixture.h"
 
 namespace hivefs {
