@@ -114,3 +114,30 @@ def test_a_new_pool_waits_for_one_bootstrap(start_cluster, node_count):
     cluster.start("node-*")
     cluster.wait_until_healthy()
     assert "No node awaits" in cluster.run_admin("bootstrap").stdout
+
+
+@pytest.mark.xfail(reason="the former holder is elected with the empty disk's vote", strict=False)
+@pytest.mark.parametrize("has_original_disk", [True, False])
+def test_a_former_holder_does_not_replace_an_emptied_node(start_cluster, has_original_disk):
+    cluster = start_cluster(replicas=1, gc_interval="1h", metadata_shards=1, chunk_shards=8)
+    cluster.up(nodes=4)
+    cluster.wait_until_healthy()
+    path = cluster.get_mount(0) / "file"
+    expected_hash = write_file(path, generate_bytes(4096 * KIB, 0))
+    cluster.drain(0)
+    cluster.kill("node-3")
+    original_disk = replace_machine(cluster, 3)
+    cluster.start("node-3")
+    time.sleep(5)  # An election would have ended.
+    assert cluster.get_status()["health"] == "unavailable"
+    assert "majority_lost" in list_warning_codes(cluster)
+
+    if has_original_disk:
+        restore_disk(cluster, "node-3", original_disk)
+    else:
+        cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss")
+        wait_until(lambda: cluster.get_status()["health"] != "unavailable")
+        wait_until(lambda: "data_lost" in list_warning_codes(cluster))
+        expected_hash = write_file(path, generate_bytes(4096 * KIB, 1))
+        cluster.drain(0)
+    assert hash_file(cluster.get_mount(1) / "file") == expected_hash
