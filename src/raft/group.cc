@@ -142,13 +142,14 @@ RaftPlacement RaftGroup::GetPlacement() {
   const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
   const ShardInfo* shard = map->FindShard(shard_);
   if (shard == nullptr) return {};
-  RaftPlacement placement{.assigned_nodes = shard->ListReplicaNodes()};
-  std::vector<NodeId> unverified_nodes = services_.monitor.ListUnverifiedNodes(*map);
-  std::ranges::copy_if(unverified_nodes, std::back_inserter(placement.unlisted_nodes),
+  RaftPlacement placement{
+      .assigned_nodes = shard->ListReplicaNodes(),
+      .unverified_nodes = services_.monitor.ListUnverifiedNodes(*map),
+      .has_sole_voter = shard->nodes.size() == 1,
+      // The control leader confirms the map for sole voters, and cannot do so for its own shard.
+      .must_verify_map = shard_ == kControlShard || HasRestoredDisk()};
+  std::ranges::copy_if(placement.unverified_nodes, std::back_inserter(placement.unlisted_nodes),
                        [&](NodeId node) { return map->FindNode(node) == nullptr; });
-  // The control leader confirms the map for sole voters, and cannot do so for its own shard.
-  if (shard_ != kControlShard && !HasRestoredDisk()) return placement;
-  placement.unverified_nodes = std::move(unverified_nodes);
   if (services_.options.last_node_id > map->last_node_id)
     placement.unverified_nodes.push_back(services_.options.last_node_id);
   return placement;

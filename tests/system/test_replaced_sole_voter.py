@@ -1,4 +1,4 @@
-"""With one replica, an initial node starts without its disk and its state directory."""
+"""With one replica, a node starts without its disk and its state directory."""
 
 import shutil
 import time
@@ -116,7 +116,6 @@ def test_a_new_pool_waits_for_one_bootstrap(start_cluster, node_count):
     assert "No node awaits" in cluster.run_admin("bootstrap").stdout
 
 
-@pytest.mark.xfail(reason="the former holder is elected with the empty disk's vote", strict=False)
 @pytest.mark.parametrize("has_original_disk", [True, False])
 def test_a_former_holder_does_not_replace_an_emptied_node(start_cluster, has_original_disk):
     cluster = start_cluster(replicas=1, gc_interval="1h", metadata_shards=1, chunk_shards=8)

@@ -25,6 +25,33 @@ std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
   return memberships;
 }
 
+std::vector<NodeId> RaftRecovery::ListRemovableVoters(const RaftMemberships& local) const {
+  std::vector<NodeId> nodes;
+  for (const RaftMembership* membership : GetCurrentMemberships(local)) {
+    if (membership->voters.size() != 2 || !membership->HasVoter(self_)) continue;
+    const NodeId peer = membership->voters[membership->voters[0] == self_ ? 1 : 0];
+    if (!HasResponse(peer)) continue;
+    // A leader changes the membership only after it has committed an entry of its own term, which
+    // the peer would hold. A peer that was the sole voter has led the term of the promotion.
+    const RaftRecoveryResponse& response = responses_.at(peer);
+    const auto& [committed, latest] = response.memberships;
+    const bool has_peer_led_last_term = committed.voters == std::vector{peer} &&
+                                        latest.position == membership->position &&
+                                        latest.position.term == response.last.term;
+    if (!has_peer_led_last_term) nodes.push_back(peer);
+  }
+  return nodes;
+}
+
+bool RaftRecovery::MayHaveBecomeSoleVoter(const RaftMemberships& local) const {
+  // A leader shrinks a group to one voter only if the map says so. The group may have grown since.
+  const std::vector<NodeId>& assigned_nodes = placement_.assigned_nodes;
+  return std::ranges::any_of(ListRemovableVoters(local), [&](NodeId peer) {
+    return placement_.has_sole_voter ||
+           (!assigned_nodes.empty() && !ContainsNode(assigned_nodes, peer));
+  });
+}
+
 bool RaftRecovery::MayHaveOnlyOutdatedVoters(const RaftMemberships& local) const {
   const auto is_sole_voter = [this](const RaftMembership* membership) {
     return membership->voters.size() == 1 && membership->HasVoter(self_);
@@ -73,7 +100,7 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
       nodes.push_back(node);
     }
   }
-  if (MayHaveOnlyOutdatedVoters(local)) {
+  if (placement_.must_verify_map && MayHaveOnlyOutdatedVoters(local)) {
     for (const NodeId node : placement_.unverified_nodes) {
       if (!ContainsNode(nodes, node)) nodes.push_back(node);
     }
@@ -92,19 +119,34 @@ bool RaftRecovery::IsComplete(const RaftMemberships& local,
       std::ranges::any_of(GetCurrentMemberships(local), precedes_removal)) {
     return false;
   }
+  // MayHaveBecomeSoleVoter needs a map that is at least as new as that of the other voter.
+  const auto is_unverified = [this](NodeId node) {
+    return ContainsNode(placement_.unverified_nodes, node);
+  };
+  if (HasLostState(disk_condition) &&
+      std::ranges::any_of(ListRemovableVoters(local), is_unverified)) {
+    return false;
+  }
   return !GetRequiredNodes(local).empty() && GetAwaitedNodes(local).empty() &&
          !HasLostMajority(local, disk_condition);
 }
 
-bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
-                                   RaftDiskCondition disk_condition) const {
+bool RaftRecovery::HasLostState(RaftDiskCondition disk_condition) const {
   // One member that knows of its loss proves that the group may have run.
   const bool has_damaged_peer = std::ranges::any_of(responses_, [](const auto& response) {
     return response.second.disk_condition == RaftDiskCondition::kDamaged;
   });
   const bool is_new_group = disk_condition == RaftDiskCondition::kEmpty && !has_damaged_peer &&
                             GetVoteFloor().position <= kRaftBootstrapPosition;
-  if (is_new_group || disk_condition == RaftDiskCondition::kIntact) return false;
+  return !is_new_group && disk_condition != RaftDiskCondition::kIntact;
+}
+
+bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
+                                   RaftDiskCondition disk_condition) const {
+  if (!HasLostState(disk_condition)) return false;
+  // A removed replica knows the last membership of its deleted log.
+  if (disk_condition != RaftDiskCondition::kRemovedFromGroup && MayHaveBecomeSoleVoter(local))
+    return true;
   const auto has_lost_state = [this](NodeId node) {
     return node == self_ ||
            (HasResponse(node) && responses_.at(node).disk_condition != RaftDiskCondition::kIntact);
@@ -117,6 +159,7 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
 }
 
 bool RaftRecovery::HasRestoredMajority(const RaftMemberships& local) const {
+  if (has_restored_disk_ && MayHaveBecomeSoleVoter(local)) return true;
   const auto is_restored = [this](NodeId node) {
     const auto response = responses_.find(node);
     if (response == responses_.end()) return node == self_ && has_restored_disk_;

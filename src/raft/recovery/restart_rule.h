@@ -22,6 +22,11 @@ struct RaftPlacement {
   std::vector<NodeId> unverified_nodes;
   // The nodes that have announced a newer shard map, and that the present one does not list.
   std::vector<NodeId> unlisted_nodes;
+  // The shard map gives the group a single voter. Other assigned nodes are leaving.
+  bool has_sole_voter = false;
+  // False if the control leader confirms the map before a sole voter starts, which then need not
+  // await `unverified_nodes`.
+  bool must_verify_map = true;
 };
 
 // The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
@@ -49,8 +54,8 @@ class RaftRecovery {
   std::set<NodeId> GetRequestTargets(const RaftMemberships& local) const;
   std::vector<NodeId> GetAwaitedNodes(const RaftMemberships& local) const;
   bool IsComplete(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
-  // True if this replica is one of a majority that has lost state, so that no peer need hold every
-  // committed entry.
+  // True if this replica is one of a majority that has lost state, also of a membership that no
+  // peer knows, so that no peer need hold every committed entry.
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
   // True if a majority of the voters has recognized a restore.
   bool HasRestoredMajority(const RaftMemberships& local) const;
@@ -67,6 +72,14 @@ class RaftRecovery {
  private:
   // The newest committed membership, and all later ones.
   std::vector<const RaftMembership*> GetCurrentMemberships(const RaftMemberships& local) const;
+  // False for an intact disk, and for the empty disk of a group that has never run.
+  bool HasLostState(RaftDiskCondition disk_condition) const;
+  // The other voter of each current membership that consists of this node and a responding one,
+  // unless its response shows that this node has never led that membership.
+  std::vector<NodeId> ListRemovableVoters(const RaftMemberships& local) const;
+  // True if this node may have removed the only other voter, which takes no acknowledgement of that
+  // voter, and then committed entries alone.
+  bool MayHaveBecomeSoleVoter(const RaftMemberships& local) const;
   // True for a sole voter or a restored majority: perhaps no peer in the log can report a change.
   bool MayHaveOnlyOutdatedVoters(const RaftMemberships& local) const;
   // Includes this node if it is a voter. Empty if no membership is known.

@@ -236,6 +236,82 @@ TEST(RaftRestartRuleSizeTest, RemovedReplicaDoesNotElectVoterThatMissedItsOwnRem
   EXPECT_FALSE(cluster.GetCore(2).IsLeader());
 }
 
+// The group moves from node 1 to node 2.
+class RaftRestartRuleMoveTest : public testing::Test {
+ protected:
+  RaftRestartRuleMoveTest() {
+    cluster_.RunFor(1s);
+    EXPECT_TRUE(cluster_.ChangeMembers({MakeNodeIds({1}), MakeNodeIds({2})}));
+    cluster_.RunFor(1s);
+  }
+
+  void RestartWithEmptyDisk(RaftPlacement placement) {
+    cluster_.SetPlacement(2, std::move(placement));
+    cluster_.RestartWithDisk(2, RaftCoreCluster::MakeEmptyDisk());
+  }
+
+  bool WaitForCommit() {
+    const uint64_t index = cluster_.GetCommittedIndex();
+    return cluster_.RunUntil([&] { return cluster_.GetCommittedIndex() > index; });
+  }
+
+  RaftCoreCluster cluster_{3, 1};
+};
+
+TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorDoesNotElectFormerVoter) {
+  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  const RaftCoreCluster::DiskImage original_disk = cluster_.CopyDisk(2);
+  for (const RaftPlacement& placement :
+       {RaftPlacement{.assigned_nodes = MakeNodeIds({2, 1}), .has_sole_voter = true},
+        RaftPlacement{.assigned_nodes = MakeNodeIds({2, 3})}}) {
+    RestartWithEmptyDisk(placement);
+    EXPECT_FALSE(WaitForCommit());
+    EXPECT_EQ(cluster_.FindLeader(), 0U);
+    EXPECT_TRUE(cluster_.GetCore(2).GetStatus().has_lost_majority);
+  }
+  cluster_.RestartWithDisk(2, original_disk);
+  EXPECT_TRUE(WaitForCommit());
+  EXPECT_EQ(cluster_.FindLeader(), 2U);
+}
+
+TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorAwaitsNewerMapOfFormerVoter) {
+  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({1, 2}),
+                        .unverified_nodes = MakeNodeIds({1}),
+                        .must_verify_map = false});
+  EXPECT_FALSE(WaitForCommit());
+  EXPECT_EQ(cluster_.FindLeader(), 0U);
+}
+
+TEST_F(RaftRestartRuleMoveTest, RestoredSuccessorCountsLoss) {
+  RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  backup.is_known_restored = true;
+  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  cluster_.AllowForks();
+  cluster_.SetPlacement(2, {.assigned_nodes = MakeNodeIds({2}), .has_sole_voter = true});
+  cluster_.RestartWithDisk(2, backup);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 1; }));
+  EXPECT_GE(cluster_.GetCore(1).term(), kRaftTermsPerDataLoss);
+}
+
+TEST_F(RaftRestartRuleMoveTest, SuccessorThatIsEmptiedDuringItsPromotionRecovers) {
+  cluster_.CrashNode(2);
+  cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2}), {});
+  cluster_.ProcessOutput(1);
+  cluster_.RunFor(5s);
+  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({2, 1}), .has_sole_voter = true});
+  EXPECT_TRUE(cluster_.ChangeVoters({2}));
+}
+
+TEST_F(RaftRestartRuleMoveTest, EmptiedLeaderOfTwoAssignedVotersRecovers) {
+  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 2}));
+  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({1, 2}),
+                        .unverified_nodes = MakeNodeIds({3}),
+                        .must_verify_map = false});
+  EXPECT_TRUE(WaitForCommit());
+}
+
 TEST(RaftRestartRuleSizeTest, SoleVoterWithDamagedLogWaitsForOperator) {
   RaftCoreCluster cluster(1, 1);
   cluster.DrainEvents();
