@@ -186,6 +186,9 @@ Task<> ShardMapCache::RefreshMap() {
 
 Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
                                      TimePoint deadline, Status* minority_error) {
+  // A repeated address counts once toward the majority.
+  std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   ShardMap map = HIVEFS_CO_TRY(co_await FetchFirstMap(endpoint, addresses, deadline));
   // A revoked node could list any nodes, so only a majority of the configured ones is evidence.
   RevocationTimes times;

@@ -68,6 +68,16 @@ def test_an_operator_can_inspect_a_minority(cluster):
     assert {"minority_answered", "node_down"} <= {entry["code"] for entry in status["warnings"]}
 
 
+def test_a_repeated_address_is_no_majority(cluster):
+    address = f'"{cluster.get_status()["nodes"][0]["address"]}"'
+    config = cluster.admin_config.read_text()
+    assert address in config
+    cluster.admin_config.write_text(config.replace(address, ", ".join([address] * 3)))
+    cluster.kill("host-0", "node-1", "node-2")
+    result = cluster.run_admin("node", "list", check=False)
+    assert result.returncode == 1 and "only 1 of the 3 configured nodes" in result.stderr
+
+
 def test_nodes_are_added_before_any_of_them_starts(cluster):
     address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
     for index in range(5):
