@@ -57,7 +57,9 @@ def test_an_export_is_incomplete_after_a_restore_has_undone_another_hosts_append
     (mounts[1] / "log").write_bytes(b"first")
     with open_while_partitioned(cluster, ["log"]) as descriptors:
         write_durably(descriptors["log"], b"second", 5)
-    cluster.kill("host-1", *NODES)
+    # After a kill, host 1 could replay its committed append too, and the hive would refuse that.
+    cluster.run_cluster_command("stop", "host-1")
+    cluster.kill(*NODES)
     backup.restore()
     cluster.start(*NODES)
     cluster.run_admin("host", "evict", "host-0")
