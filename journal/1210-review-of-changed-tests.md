@@ -43,3 +43,9 @@ aligned `O_DIRECT` io_uring overwrites at the offset -1 both succeed, and the se
 - **CI** runs every target of 0.3.0 with the same seed counts, fuzzing time and mutation rule. The system tests have twice as many workers for each core.
 
 The review read the mutations' new texts, but did not run them. It did not cover tests that are new since 0.3.0, except as replacements.
+
+## Later changes
+
+Another second reader (a model), which ran nothing, found the [restore test with a clean stop of host 1](1206-restore-test-raced-a-journals-tail.md) as strict as before: the restore still undoes host 1's committed append, and host 0's power cut, its eviction, the later ownerships and the assertion are unchanged.
+That test no longer has host 1 replay a committed record after the restore, but it never asserted that result, and `test_a_record_that_a_restored_hive_refuses_is_exported` checks the refusal of a record.
+The changes to `tests/` from 86711af3 to fb69df9f add tests or tighten them, and relax no limit, timing, workload or seed; the package test completes `--ac` only because `--allow-minority` has made `--a` ambiguous.
