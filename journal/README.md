@@ -568,6 +568,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1101](1101-revocations-need-a-majority.md) A new process needs a majority of its configured nodes
 - [1102](1102-hosts-remember-the-last-node-id.md) Hosts remember the pool's last node id
 - [1103](1103-revocation-by-generation.md) `host forget` revokes by generation
+- [1104](1104-emptied-successor.md) 1104: A former holder replaced an emptied sole voter
 - [1122](1122-late-space-reports.md) A late space report counts
 - [1140](1140-reaper-discarded-a-silent-owners-orphan.md) An eviction exported an undamaged file as `.incomplete`
 - [1141](1141-fsck-after-a-holders-restart.md) `fsck` reported temporary copies as a problem after a restart
@@ -577,3 +578,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1202](1202-records-keep-a-later-change-time.md) An overtaken record moved a file's change time back
 - [1204](1204-rack-tolerance-of-a-full-pool.md) An outage ended a full pool's rack tolerance for good
 - [1205](1205-prefixes-of-a-direct-copy.md) The audit rejected a valid prefix of a direct copy (no bug)
+- [1206](1206-restore-test-raced-a-journals-tail.md) A restore test raced the tail of a second journal (no bug)

@@ -13,7 +13,7 @@ import pytest
 
 from harness.commands import run_command
 from harness.files import GIB
-from harness.posix import expect_errno, open_descriptor, requires_root, run_as_user
+from harness.posix import KERNEL_VERSION, expect_errno, open_descriptor, requires_root, run_as_user
 
 FICLONE = 0x40049409
 
@@ -103,7 +103,11 @@ def test_descriptor_without_the_ownership_dirties_no_page_and_blocks_no_reader(m
             write.result(timeout=0.3)
         with open_descriptor(path, os.O_RDONLY) as reader:
             assert os.read(reader, 10) == b"old"
-        assert not write.done()
+            assert not write.done()
+            # Before Linux 6.16, a close takes the inode lock, and so waits for the write.
+            if KERNEL_VERSION < (6, 16):
+                owner.close()
+        assert owner.closed or not write.done()
         owner.close()
         write.result()
     assert owner_path.read_bytes() == b"new"
