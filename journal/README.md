@@ -579,3 +579,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1204](1204-rack-tolerance-of-a-full-pool.md) An outage ended a full pool's rack tolerance for good
 - [1205](1205-prefixes-of-a-direct-copy.md) The audit rejected a valid prefix of a direct copy (no bug)
 - [1206](1206-restore-test-raced-a-journals-tail.md) A restore test raced the tail of a second journal (no bug)
+- [1207](1207-locks-that-end-after-a-second-and-a-half.md) A test's blocked locks ended by themselves after 1.5 s (no bug)

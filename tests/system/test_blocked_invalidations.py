@@ -9,10 +9,14 @@ import time
 
 BLOCKED_FILE_COUNT = 80
 REQUEST_ARRIVAL_SECONDS = 0.5
+# About 1.5 s after a write has begun to wait, the mount knows that its locked page is not up to
+# date, and lets the locks succeed without dropping that page.
+MIN_BLOCKED_SECONDS = 1.4
+MAX_ATTEMPT_COUNT = 5
 
 
-def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
-    local, remote = mounts
+def try_write_beside_blocked_invalidations(local, remote):
+    """Returns False if a slow disk has delayed the check until the locks may have succeeded."""
     with (
         contextlib.ExitStack() as local_stack,
         concurrent.futures.ThreadPoolExecutor(2 * BLOCKED_FILE_COUNT + 1) as pool,
@@ -32,6 +36,7 @@ def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
             files.append(file)
             owners.append(owner)
         # Each write locks a page and waits for the ownership. Each lock then invalidates that page.
+        start_time = time.monotonic()
         blocked = [pool.submit(os.pwrite, file.fileno(), b"local", 1) for file in files]
         time.sleep(REQUEST_ARRIVAL_SECONDS)
         # The mount polls open files, so it could apply an earlier change before the page is locked.
@@ -45,6 +50,16 @@ def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
         reader = local_stack.enter_context(open(local / "other", "rb"))
         pool.submit(writer.write, b"data").result(timeout=10)
         assert reader.read() == b"data"
-        assert not any(future.done() for future in blocked)
+        are_all_blocked = not any(future.done() for future in blocked)
+        assert are_all_blocked or time.monotonic() - start_time > MIN_BLOCKED_SECONDS
     for future in blocked:
         future.result()
+    return are_all_blocked
+
+
+def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
+    for name in map(str, range(MAX_ATTEMPT_COUNT)):
+        (mounts[0] / name).mkdir()
+        if try_write_beside_blocked_invalidations(mounts[0] / name, mounts[1] / name):
+            return
+    raise AssertionError(f"the write preceded the locks in none of {MAX_ATTEMPT_COUNT} attempts")

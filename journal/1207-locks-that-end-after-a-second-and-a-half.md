@@ -1,0 +1,13 @@
+# A test's blocked locks ended by themselves after 1.5 s (no bug)
+
+**Symptom.** With 16 test workers, `test_write_completes_while_invalidations_of_other_files_are_blocked` found its 80 locks granted. Beside other copies of
+itself it failed in about 10% of the runs, and in none of 59 on 0.3.0.
+
+**Wrong guesses.** A regression of the file coherence classes, and the poll of open files every 3 s.
+
+**Cause.** With a pause of 4 s before the check, both releases grant all locks 1.49 to 1.51 s after the writes have begun. The mount has then found that each
+write's locked page is not up to date, so it needs no drop. A read of that page still waits, so no outdated byte is returned. The test sleeps for 1 s of those 1.5 s, and
+its 80 `fsync` calls take 0.3 s, or more on a shared disk. Why 0.3.0 missed that window less often is not known. An idle machine shows no slower `fsync`.
+
+**Change.** An attempt in which the locks have ended, and whose check came after 1.4 s, is repeated in a new directory, up to five times. The test passes only once it has seen the
+write complete while every call was still blocked. A write that waits for the invalidations misses the window in every attempt.
