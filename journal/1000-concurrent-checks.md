@@ -39,3 +39,9 @@ that depends on timing takes cores away from the CPU-bound stages, whose process
 | pytest-xdist's default scheduler | It hands out runs of consecutive tests, so one worker would get all the longest. `--dist=loadgroup` hands out one at a time, and gives all `large` tests to one worker. |
 
 From these figures, the schedule takes about 28 minutes with empty caches, and 22 with full ones. Both are computed, not measured.
+
+## The first whole run
+
+It took 23.6 minutes on 32 cores. The optimized build and the previous release were cached, as were 543 of clang-tidy's 604 results and a part of the sanitizer builds.
+A run from empty caches is not measured. Three stages failed: a false report of TSan, a test that did not allow for the waiting `close`
+of [1043](1043-each-close-sends-flush.md) on Linux 6.1, and a test whose setup had too little time on a disk that 16 workers share ([1207](1207-locks-that-end-after-a-second-and-a-half.md)).

@@ -222,6 +222,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1123](1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (open)
 - [1142](1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
 - [1203](1203-a-file-per-metadata-operation.md) A file for each metadata operation
+- [1208](1208-cost-of-the-first-fixes.md) The fixes after 0.3.0 have no measurable cost
 - [1210](1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
 
 ## Bugs
