@@ -34,3 +34,6 @@ has led, so the shard waits.
   voter, that one is elected. A new learner's disk is empty too, so a rule for this would stop a group after a single lost disk.
 - The map is no evidence if the group has shrunk and the map has assigned the removed voter again, which has received nothing since. Nor
   is it if both nodes have a map from before the shrink.
+
+**Two further leads**, from a second reader (a model), neither reproduced. A restored disk counts as intact in `HasLostState`, so its recovery does not await the other voter's newer map.
+And if a shard shrinks and then grows while the old voter is still leaving, that voter is assigned, so `MayHaveBecomeSoleVoter` is false.

@@ -9,5 +9,5 @@ itself it failed in about 10% of the runs, and in none of 59 on 0.3.0.
 write's locked page is not up to date, so it needs no drop. A read of that page still waits, so no outdated byte is returned. The test sleeps for 1 s of those 1.5 s, and
 its 80 `fsync` calls take 0.3 s, or more on a shared disk. Why 0.3.0 missed that window less often is not known. An idle machine shows no slower `fsync`.
 
-**Change.** An attempt in which the locks have ended, and whose check came after 1.4 s, is repeated in a new directory, up to five times. The test passes only once it has seen the
-write complete while every call was still blocked. A write that waits for the invalidations misses the window in every attempt.
+**Change.** The `fsync` calls run concurrently. An attempt is repeated, up to five times, only if its setup took over 1.25 s before the measured write began, and the locks then ended.
+A first version measured that time after the write. A second reader (a model) rejected it, because a write that sometimes waits for the invalidations would have been repeated too.

@@ -11,12 +11,12 @@ BLOCKED_FILE_COUNT = 80
 REQUEST_ARRIVAL_SECONDS = 0.5
 # About 1.5 s after a write has begun to wait, the mount knows that its locked page is not up to
 # date, and lets the locks succeed without dropping that page.
-MIN_BLOCKED_SECONDS = 1.4
+MAX_SETUP_SECONDS = 1.25
 MAX_ATTEMPT_COUNT = 5
 
 
 def try_write_beside_blocked_invalidations(local, remote):
-    """Returns False if a slow disk has delayed the check until the locks may have succeeded."""
+    """Returns False if a slow disk has delayed the setup, and the locks have then succeeded."""
     with (
         contextlib.ExitStack() as local_stack,
         concurrent.futures.ThreadPoolExecutor(2 * BLOCKED_FILE_COUNT + 1) as pool,
@@ -42,16 +42,17 @@ def try_write_beside_blocked_invalidations(local, remote):
         # The mount polls open files, so it could apply an earlier change before the page is locked.
         for owner in owners:
             os.pwrite(owner.fileno(), b"REMOTE", 0)
-            os.fsync(owner.fileno())
+        list(pool.map(os.fsync, owners))  # Concurrent calls share the journal's syncs.
         blocked += [pool.submit(fcntl.lockf, file, fcntl.LOCK_SH, 1, 1) for file in files]
         time.sleep(REQUEST_ARRIVAL_SECONDS)
+        is_setup_late = time.monotonic() - start_time > MAX_SETUP_SECONDS
 
         writer = local_stack.enter_context(open(local / "other", "wb", buffering=0))
         reader = local_stack.enter_context(open(local / "other", "rb"))
         pool.submit(writer.write, b"data").result(timeout=10)
         assert reader.read() == b"data"
         are_all_blocked = not any(future.done() for future in blocked)
-        assert are_all_blocked or time.monotonic() - start_time > MIN_BLOCKED_SECONDS
+        assert are_all_blocked or is_setup_late
     for future in blocked:
         future.result()
     return are_all_blocked
