@@ -43,15 +43,17 @@ bool SurvivesRackLoss(const ShardMap& map, const std::vector<NodeId>& voters) {
 }
 
 // The number of voters that `shard` should have if only `nodes` can hold them.
-size_t SelectVoterCount(const ShardMap& map, ShardId shard, const std::set<NodeId>& nodes) {
-  if (map.replica_count == 1 && map.IsChunkShard(shard)) return 1;
+size_t SelectVoterCount(const ShardMap& map, const ShardInfo& shard,
+                        const std::set<NodeId>& nodes) {
+  if (shard.positions) return map.erasure_code->GetFragmentCount();
+  if (map.replica_count == 1 && map.IsChunkShard(shard.id)) return 1;
   const std::vector<size_t> rack_sizes = CountNodesPerRack(map, {nodes.begin(), nodes.end()});
   const auto survives_rack_loss = [&](size_t voter_count) {
     size_t placeable_count = 0;
     for (const size_t size : rack_sizes) placeable_count += std::min(size, (voter_count - 1) / 2);
     return placeable_count >= voter_count;
   };
-  const size_t base_count = std::min(nodes.size(), GetMaxBaseVoterCount(map));
+  const size_t base_count = std::min(nodes.size(), GetMaxBaseVoterCount(map, shard));
   const size_t full_count = std::min(nodes.size(), kPreferredVoterCount);
   // Extra voters must not make a shard depend on one rack, as five would on racks of 3+1+1 nodes.
   const bool has_extra_voters =
@@ -71,7 +73,9 @@ class Placer {
         candidates_(std::move(candidates)),
         low_first_disk_nodes_(conditions.low_first_disk_nodes),
         space_(conditions.space),
-        voter_count_(SelectVoterCount(map, shards.front().id, candidates_)) {
+        voter_count_(SelectVoterCount(map, shards.front(), candidates_)),
+        max_base_count_(GetMaxBaseVoterCount(map, shards.front())),
+        max_base_count_per_rack_(shards.front().positions ? map.erasure_code->parity_count : 1) {
     std::map<std::string, NodeId> first_nodes;
     for (const NodeInfo& node : map.nodes) {
       racks_[node.id] =
@@ -81,7 +85,7 @@ class Placer {
   }
 
   void AssignReplicas() {
-    for (const size_t count : {std::min(voter_count_, GetMaxBaseVoterCount(map_)), voter_count_}) {
+    for (const size_t count : {std::min(voter_count_, max_base_count_), voter_count_}) {
       for (ShardInfo& shard : shards_) AddVoters(shard, count);
       while (StartRebalanceMove()) {
         for (ShardInfo& shard : shards_) {
@@ -193,18 +197,19 @@ class Placer {
   }
 
   // In the following methods, `index` is a position in ShardInfo::nodes, or its end.
-  bool IsBaseIndex(size_t index) const { return index < GetMaxBaseVoterCount(map_); }
+  bool IsBaseIndex(size_t index) const { return index < max_base_count_; }
 
   static NodeId GetVoter(const ShardInfo& shard, size_t index) {
     return index < shard.nodes.size() ? shard.nodes[index] : NodeId{};
   }
 
-  // A base voter should share its rack with no base voter, and an extra voter with one voter at
-  // most.
+  // A rack should have at most max_base_count_per_rack_ base voters, and an extra voter should
+  // share its rack with one voter at most.
   int64_t GetRackCost(const ShardInfo& shard, size_t index, NodeId node) const {
     const NodeId replaced = GetVoter(shard, index);
-    return IsBaseIndex(index) ? CountRackPeers(GetBaseVoters(map_, shard), node, replaced)
-                              : CountExcessVoters(shard, node, replaced);
+    if (!IsBaseIndex(index)) return CountExcessVoters(shard, node, replaced);
+    const int64_t peer_count = CountRackPeers(GetBaseVoters(map_, shard), node, replaced);
+    return std::max<int64_t>(peer_count + 1 - max_base_count_per_rack_, 0);
   }
 
   int64_t GetLoad(NodeId node, size_t index) {
@@ -267,6 +272,7 @@ class Placer {
       const NodeId node = SelectNode(grown, grown.nodes.size());
       if (!node) return;
       grown.nodes.push_back(node);
+      if (grown.positions) grown.positions->push_back(node);
     }
     if (SurvivesRackLoss(map_, shard.nodes) && !SurvivesRackLoss(map_, grown.nodes)) return;
     CountReplicas(shard, -1);
@@ -286,6 +292,7 @@ class Placer {
     CountReplicas(shard, -1);
     std::erase(shard.nodes, target);
     std::ranges::replace(shard.nodes, source, target);
+    if (shard.positions) std::ranges::replace(*shard.positions, source, target);
     CountReplicas(shard, 1);
     std::erase(shard.leaving_nodes, target);
     shard.leaving_nodes.push_back(source);
@@ -326,6 +333,8 @@ class Placer {
   std::set<NodeId> low_first_disk_nodes_;
   SpaceBudget space_;
   size_t voter_count_;
+  size_t max_base_count_;
+  int64_t max_base_count_per_rack_;
   absl::flat_hash_map<NodeId, NodeId> racks_;  // The first node of each node's rack.
   absl::flat_hash_map<NodeId, int64_t> base_voter_counts_;
   absl::flat_hash_map<NodeId, int64_t> extra_voter_counts_;
@@ -358,6 +367,13 @@ Status CheckLayout(const PoolLayout& layout) {
                      "{0} replicas need at least {0} nodes, but the pool has {1}; add nodes or "
                      "lower --replicas",
                      layout.replica_count, layout.nodes.size());
+  }
+  if (const auto& code = layout.erasure_code;
+      code && code->GetFragmentCount() > layout.nodes.size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the erasure code {}+{} needs at least {} nodes, but the pool has {}",
+                     code->data_count, code->parity_count, code->GetFragmentCount(),
+                     layout.nodes.size());
   }
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
     HIVEFS_TRY(CheckNewNode(layout.nodes[index], std::span(layout.nodes).first(index)));
@@ -478,6 +494,11 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
                .chunk_shards = SplitRange(first_id + metadata_count, chunk_count, kHashPrefixCount),
                .last_node_id = *node_ids.rbegin()};
   if (layout.levels.node > kLevel0) map.levels = layout.levels;
+  if (layout.erasure_code) {
+    HIVEFS_TRY(CheckNodeLevel(map, kLevel1, "erasure coding"));
+    map.erasure_code = *layout.erasure_code;
+    for (ShardInfo& shard : map.chunk_shards) shard.positions.emplace();
+  }
   map.chunking.mean_size = chunk_size;
   map.chunking.min_size = chunk_size / 2;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {

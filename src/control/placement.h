@@ -23,6 +23,7 @@ struct PoolLayout {
   uint32_t chunk_shard_count = 0;
   std::optional<uint64_t> mean_chunk_size;
   FeatureLevels levels = kNewestLevels;
+  std::optional<ErasureCode> erasure_code;
 };
 
 // Returns version 1 of a pool's map. The replicas of a shard are in distinct racks where possible,

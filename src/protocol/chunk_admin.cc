@@ -7,6 +7,7 @@
 namespace hivefs {
 
 std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
+  if (shard.positions) return shard.nodes;
   // Rendezvous hashing: replacing one node changes at most one holder.
   const auto get_score = [&shard](NodeId node) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;

@@ -12,6 +12,7 @@ namespace hivefs {
 
 // The nodes that keep the bytes of all chunks of `shard`: replica_count of its `nodes`, in their
 // order but chosen independently of it. Another voter keeps a chunk until all holders have it.
+// Every voter of an erasure-coded shard is a holder.
 std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard);
 
 // After its shard has lost entries, a leaving node scans its containers, and uploads each chunk

@@ -41,6 +41,8 @@ struct NodeInfo {
   bool is_stopping = false;
   // Set with is_stopping: for how much longer it keeps its replicas. It falls in coarse steps.
   uint32_t remaining_stop_seconds = 0;
+  // The node's weight in the placement of chunk shards. Absent until the node has reported it.
+  Extension<uint64_t> capacity_bytes;
 
   bool operator==(const NodeInfo&) const = default;
 };
@@ -57,12 +59,26 @@ struct ShardInfo {
   std::vector<NodeId> leaving_nodes;
   // The member of `nodes` that replaces a dead leaving node. The move is undone if that returns.
   NodeId substitute_node;
+  // Only in an erasure-coded chunk shard: `nodes`, in the order that assigns the fragments. Leader
+  // balancing reorders `nodes`, but not this list. The target of a move takes its source's
+  // position.
+  Extension<std::vector<NodeId>> positions;
 
   // True for `nodes` and `leaving_nodes`.
   bool HasReplicaOn(NodeId node) const;
   // Returns `nodes`, followed by `leaving_nodes`.
   std::vector<NodeId> ListReplicaNodes() const;
   bool operator==(const ShardInfo&) const = default;
+};
+
+// A chunk is split into `data_count` fragments, and any `data_count` of all its fragments decode
+// it.
+struct ErasureCode {
+  uint32_t data_count = 0;
+  uint32_t parity_count = 0;
+
+  uint32_t GetFragmentCount() const { return data_count + parity_count; }
+  bool operator==(const ErasureCode&) const = default;
 };
 
 // The placement of all shards. The control group owns it; other processes cache it.
@@ -81,6 +97,9 @@ struct ShardMap {
   // A level 0 node or administrator would drop an extension and keep the map's version. So this
   // extension and all others, also those of the nested types, are absent below node level 1.
   Extension<FeatureLevels> levels;
+  // If it is set, every chunk shard has `positions`, and `replica_count` applies to the chunks that
+  // are stored as whole copies.
+  Extension<ErasureCode> erasure_code;
 
   FeatureLevels GetLevels() const { return levels.value_or(FeatureLevels{}); }
   const ShardInfo& GetMetadataShard(InodeId inode) const;

@@ -5,6 +5,15 @@
 #include <tuple>
 
 namespace hivefs {
+namespace {
+
+bool HasValidPositions(const ShardMap& map, const ShardInfo& shard) {
+  if (!map.erasure_code || !map.IsChunkShard(shard.id)) return !shard.positions;
+  return shard.positions && shard.nodes.size() == map.erasure_code->GetFragmentCount() &&
+         std::ranges::is_permutation(*shard.positions, shard.nodes);
+}
+
+}  // namespace
 
 Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next) {
   const auto get_range = [](const ShardInfo* shard) {
@@ -24,6 +33,12 @@ Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "shard map version {} puts shard {} on [{}]; expected distinct, known nodes",
                        next.version, shard->id, fmt::join(nodes, ", "));
+    }
+    if (!HasValidPositions(next, *shard)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "in shard map version {}, the positions of shard {} do not match its nodes "
+                       "or the pool's erasure code",
+                       next.version, shard->id);
     }
   }
   return {};

@@ -4,11 +4,14 @@
 
 namespace hivefs {
 
-// Two voters tolerate no failure.
-size_t GetMaxBaseVoterCount(const ShardMap& map) { return std::max(map.replica_count, 3U); }
+size_t GetMaxBaseVoterCount(const ShardMap& map, const ShardInfo& shard) {
+  if (shard.positions) return map.erasure_code->GetFragmentCount();
+  return std::max(map.replica_count, 3U);  // Two voters tolerate no failure.
+}
 
 std::span<const NodeId> GetBaseVoters(const ShardMap& map, const ShardInfo& shard) {
-  return std::span(shard.nodes).first(std::min(shard.nodes.size(), GetMaxBaseVoterCount(map)));
+  return std::span(shard.nodes)
+      .first(std::min(shard.nodes.size(), GetMaxBaseVoterCount(map, shard)));
 }
 
 std::span<const NodeId> GetIndexOnlyVoters(const ShardMap& map, ShardId shard) {

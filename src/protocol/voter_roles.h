@@ -9,7 +9,8 @@
 
 namespace hivefs {
 
-size_t GetMaxBaseVoterCount(const ShardMap& map);
+// All voters of an erasure-coded shard are base voters.
+size_t GetMaxBaseVoterCount(const ShardMap& map, const ShardInfo& shard);
 std::span<const NodeId> GetBaseVoters(const ShardMap& map, const ShardInfo& shard);
 
 // The extra voters of a chunk shard, which receive chunk bytes only while the base voters cannot

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/chunk_admin.h"
+#include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"
 
 namespace hivefs {
@@ -63,7 +64,7 @@ void ExpectDistinctRacks(const ShardMap& map) {
     std::map<std::string, int> voter_counts;
     for (size_t index = 0; index < shard->nodes.size(); ++index) {
       EXPECT_LE(++voter_counts[map.FindNode(shard->nodes[index])->rack],
-                index < GetMaxBaseVoterCount(map) ? 1 : 2)
+                index < GetMaxBaseVoterCount(map, *shard) ? 1 : 2)
           << shard->id.value;
     }
   }
@@ -183,6 +184,41 @@ TEST(PlacementTest, DeadNodeOfFiveLeavesAllGroupsAndRejoinsThem) {
   RunMoves(map);
   ExpectVoterCount(map, 5);
   EXPECT_EQ(MeasureImbalance(map, 3), 0);
+}
+
+ShardMap CreateCodedMap(uint32_t node_count, uint32_t rack_count) {
+  PoolLayout layout = CreateLayout(node_count, rack_count);
+  layout.erasure_code = ErasureCode{4, 2};
+  return *CreateInitialShardMap(layout);
+}
+
+TEST(PlacementTest, CodedShardsHaveSixHoldersAndAtMostTwoInARack) {
+  for (const auto& [node_count, rack_count] : {std::pair{6, 3}, {12, 3}, {13, 4}, {7, 0}}) {
+    const ShardMap map = CreateCodedMap(node_count, rack_count);
+    EXPECT_TRUE(ValidateNextShardMap(map, map).ok());
+    EXPECT_LE(MeasureImbalance(map, 6), 1);
+    EXPECT_TRUE(PlanReplicaMoves(map, CreateConditions(map)) == map);
+    for (const ShardInfo& shard : map.chunk_shards) {
+      EXPECT_EQ(GetHolderNodes(map, shard).size(), 6);
+      std::map<std::string, int> holder_counts;
+      for (const NodeId node : shard.nodes)
+        EXPECT_LE(++holder_counts[map.FindNode(node)->rack], rack_count == 0 ? 6 : 2);
+    }
+  }
+}
+
+TEST(PlacementTest, SubstituteTakesThePositionOfADeadNodeUntilItReturns) {
+  const NodeId dead_node{2};
+  const ShardMap initial = CreateCodedMap(12, 3);
+  const ShardMap replaced = PlanReplicaMoves(initial, CreateConditions(initial, {dead_node}));
+  const ShardMap restored = PlanReplicaMoves(replaced, CreateConditions(replaced));
+  for (const ShardInfo& shard : initial.chunk_shards) {
+    const ShardInfo& replaced_shard = *replaced.FindShard(shard.id);
+    std::vector<NodeId> expected_positions = *shard.positions;
+    std::ranges::replace(expected_positions, dead_node, replaced_shard.substitute_node);
+    EXPECT_EQ(*replaced_shard.positions, expected_positions);
+    EXPECT_EQ(restored.FindShard(shard.id)->positions, shard.positions);
+  }
 }
 
 TEST(PlacementTest, RefusesInvalidLayouts) {
