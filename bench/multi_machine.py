@@ -78,8 +78,13 @@ class Machine:
         start_time = int(self.pass_barrier("mounted", {})[0]) + self.arguments.setup_seconds
         flags = [f"--start-time={start_time}", f"--max-seconds={self.arguments.seconds}", "--keep"]
         flags.append(f"--verify-time={start_time + self.arguments.seconds * 5 // 4}")
+        if self.arguments.timeline_file:
+            flags.append("--timelines")
         with run_killed_jobs(self.mounts if self.arguments.kill_jobs else []) as job_report:
             own_report = run_mount_benchmark(self.mounts, *flags, *self.arguments.flags)
+        if self.arguments.timeline_file:
+            self.arguments.timeline_file.write_text(json.dumps(own_report))
+            del own_report["timelines"]
         _, reports = self.pass_barrier("verified", own_report | {"jobs": job_report})
         if not reports:
             return {}
@@ -141,10 +146,10 @@ class Machine:
 
 def configure_pool(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     flags = [f"--node=node-{index}={address}" for index, address in enumerate(arguments.nodes)]
-    run_command(HIVEFS, "init", cluster.directory, *flags)
+    run_command(HIVEFS, "init", cluster.directory, *flags, *arguments.init_flags)
     for index, address in enumerate(arguments.nodes):
         name, port = f"node-{index}", address.partition("@")[0].rpartition(":")[2]
-        cluster.set_option(name, "http_address", None)
+        cluster.set_option(name, "http_address", arguments.node_http_address)
         cluster.set_option(name, "node.listen_address", f"{arguments.listen_host}:{port}")
         cluster.set_option(name, "node.data_directories", [f"../../{name}"])
 
@@ -182,6 +187,8 @@ def main() -> None:
     configure.add_argument("--hosts", type=int, required=True, help="machines x (mounts + 1)")
     configure.add_argument("--listen-host", default="0.0.0.0")
     configure.add_argument("--journal-size")
+    configure.add_argument("--node-http-address", help="for machine_sampler.py --metrics-url")
+    configure.add_argument("--init-flag", action="append", default=[], dest="init_flags")
     configure.set_defaults(run_command=configure_pool)
 
     common = argparse.ArgumentParser(add_help=False)
@@ -195,6 +202,7 @@ def main() -> None:
     write.add_argument("--seconds", type=int, default=20)
     write.add_argument("--setup-seconds", type=int, default=5, help="to store the library")
     write.add_argument("--kill-jobs", action="store_true", help="as in main_job.py")
+    write.add_argument("--timeline-file", type=Path, help="output for time_breakdown.py")
     write.add_argument("flags", nargs="*", help="for mount_benchmark, after --")
     write.set_defaults(run_machine=Machine.run_write)
 

@@ -54,6 +54,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                    "Each stream creates a directory, which is observed only after its last write");
   program.add_flag("--pause", options.pauses_before_reading,
                    "Before reading, print an empty line and wait for the end of stdin");
+  program.add_flag("--timelines", options.reports_timelines,
+                   "Report the Unix time at which each file passed each step");
   program.add_option("--start-time", options.start_unix_seconds,
                      "Unix time of the first write, to align runs on several machines");
   program.add_option("--verify-time", options.verify_unix_seconds, "The same for the verification");

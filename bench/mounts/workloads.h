@@ -32,6 +32,7 @@ struct WorkloadOptions {
   double duration_seconds = 4;
   std::optional<double> max_write_seconds;
   uint64_t writes_per_fsync = 1;
+  bool reports_timelines = false;
   bool pauses_before_reading = false;
   std::vector<pid_t> server_pids;
   std::vector<pid_t> client_pids;

@@ -9,6 +9,21 @@
 namespace hivefs {
 namespace {
 
+double GetUnixSeconds() { return ToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
+
+// The Unix times at which one file passed each step.
+struct FileTimeline {
+  double start = 0;
+  double written = 0;
+  double synced = 0;
+  double closed = 0;
+  double visible = 0;
+  double read_start = 0;
+  double verified = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileTimeline, start, written, synced, closed, visible,
+                                   read_start, verified)
+
 class WriteWorkload {
  public:
   explicit WriteWorkload(const WorkloadOptions& options)
@@ -16,7 +31,8 @@ class WriteWorkload {
         random_(options.seed),
         segment_size_(std::min(options.segment_size, options.file_size)),
         library_(PlanLibrary()),
-        streams_(options.stream_count) {
+        streams_(options.stream_count),
+        timelines_(options.stream_count) {
     std::ranges::generate(streams_, [this] { return PlanStream(); });
   }
 
@@ -66,6 +82,7 @@ class WriteWorkload {
         RunInParallel(streams_.size(), [this](size_t stream) { return VerifyStream(stream); }));
     report["verified_read_gb_per_second"] =
         RoundFigure(gigabytes / read_stopwatch.GetElapsedSeconds());
+    if (options_.reports_timelines) report["timelines"] = nlohmann::json(timelines_);
     return report;
   }
 
@@ -144,14 +161,16 @@ class WriteWorkload {
           CreateLocalDirectories(options_.GetPath(stream, fmt::format("stream-{}", stream))));
     }
     size_t file_count = streams_[stream].size();
+    timelines_[stream].resize(file_count);
     for (size_t index = 0; index < file_count; ++index) {
-      const Stopwatch since_fsync =
-          HIVEFS_TRY(WriteFile(GetFilePath(stream, stream, index), streams_[stream][index]));
+      const Stopwatch since_fsync = HIVEFS_TRY(WriteFile(
+          GetFilePath(stream, stream, index), streams_[stream][index], timelines_[stream][index]));
       observer.Post([=, this, &visibility] {
         if (!visibility.ok()) return;
         visibility =
             WaitUntilVisible(GetFilePath(stream + 1, stream, index), streams_[stream][index]);
         visibility_lags_.AddSample(since_fsync.GetElapsedTime());
+        timelines_[stream][index].visible = GetUnixSeconds();
       });
       if (stopwatch.GetElapsedSeconds() >= options_.max_write_seconds.value_or(INFINITY))
         file_count = index + 1;
@@ -159,23 +178,31 @@ class WriteWorkload {
     writing.reset();
     observer.Stop();
     streams_[stream].resize(file_count);
+    timelines_[stream].resize(file_count);
     return visibility;
   }
 
   // The result started when fsync returned.
-  Result<Stopwatch> WriteFile(const std::string& path, const FileContent& content) {
+  Result<Stopwatch> WriteFile(const std::string& path, const FileContent& content,
+                              FileTimeline& timeline) {
+    timeline.start = GetUnixSeconds();
     const std::string write_path = options_.publish_by_rename ? path + ".tmp" : path;
     auto file = HIVEFS_TRY(WriteContent(write_path, content, options_.write_pattern));
+    timeline.written = GetUnixSeconds();
     fsync_latencies_.AddSample(HIVEFS_TRY(SyncFile(*file)));
+    timeline.synced = GetUnixSeconds();
     const Stopwatch since_fsync;
     file.reset();
     if (options_.publish_by_rename) HIVEFS_TRY(BlockingDisk().RenameFile(write_path, path));
+    timeline.closed = GetUnixSeconds();
     return since_fsync;
   }
 
-  Status VerifyStream(size_t stream) const {
+  Status VerifyStream(size_t stream) {
     for (size_t index = 0; index < streams_[stream].size(); ++index) {
+      timelines_[stream][index].read_start = GetUnixSeconds();
       HIVEFS_TRY(VerifyContent(GetFilePath(stream + 1, stream, index), streams_[stream][index]));
+      timelines_[stream][index].verified = GetUnixSeconds();
     }
     return {};
   }
@@ -186,6 +213,7 @@ class WriteWorkload {
   // The source of duplicates, stored before the clock starts.
   const FileContent library_;
   std::vector<std::vector<FileContent>> streams_;
+  std::vector<std::vector<FileTimeline>> timelines_;  // Indexed like `streams_`.
   LatencySamples fsync_latencies_;
   LatencySamples visibility_lags_;
 };
