@@ -44,8 +44,10 @@ struct OfferReply {
 
 // A linearizable read on the leader, which revives condemned chunks.
 struct OfferRequest {
-  static constexpr Method kMethod{
-      .name = "chunk.Offer", .allowed_roles = kWriterRoles, .retries_on_slow_node = true};
+  static constexpr Method kMethod{.name = "chunk.Offer",
+                                  .allowed_roles = kWriterRoles,
+                                  .retries_on_slow_node = true,
+                                  .is_grouped = true};
   using Reply = OfferReply;
 
   std::vector<ChunkDescriptor> chunks;
@@ -75,7 +77,8 @@ struct UploadRequest {
                                   .allowed_roles = kWriterRoles,
                                   .channel = Channel::kBulk,
                                   .min_bulk_bytes = 20 * kKiB,
-                                  .retries_on_slow_node = true};
+                                  .retries_on_slow_node = true,
+                                  .is_grouped = true};
   using Reply = UploadReply;
 
   std::vector<EncodedChunk> chunks;
@@ -92,7 +95,11 @@ struct ReadChunksReply {
 
 // Any replica answers.
 struct ReadChunksRequest {
-  static constexpr Method kMethod{"chunk.Read", kAllRoles, Channel::kBulk, 4 * sizeof(ChunkHash)};
+  static constexpr Method kMethod{.name = "chunk.Read",
+                                  .allowed_roles = kAllRoles,
+                                  .channel = Channel::kBulk,
+                                  .control_fallback_bytes = 4 * sizeof(ChunkHash),
+                                  .is_grouped = true};
   using Reply = ReadChunksReply;
 
   std::vector<ChunkHash> hashes;

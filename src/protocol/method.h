@@ -34,6 +34,8 @@ struct Method {
   bool retries_on_slow_node = false;
   // A call to a program of a lower level fails with kUnsupportedVersion.
   FeatureLevel min_level = kLevel0;
+  // Calls that one loop starts together are sent and answered together: rpc/request_group.h.
+  bool is_grouped = false;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

@@ -5,6 +5,7 @@
 #include "async/wait.h"
 #include "base/codec.h"
 #include "rpc/endpoint.h"
+#include "rpc/request_group.h"
 #include "rpc/stream_splice.h"
 
 namespace hivefs {
@@ -108,14 +109,18 @@ void RpcConnection::ProbePeer() {
   loop_.Post([self = shared_from_this()] { self->SendPing(); });
 }
 
-void RpcConnection::SendReply(uint64_t call_id, Result<BufferList> reply) {
+void RpcConnection::SendReply(uint64_t call_id, Result<BufferList> reply, RpcReplyGroup* group) {
   const Status status = reply.ok() ? CheckReplySize(*reply, *memory_account_) : reply.status();
   if (call_id != 0) {
     OutgoingRpcFrame frame{{.type = status.ok() ? RpcFrameType::kReply : RpcFrameType::kErrorReply,
                             .call_id = call_id},
                            status.ok() ? *std::move(reply) : EncodeToBuffers(status)};
     frame.memory_charge = std::make_shared<RpcMemoryCharge>(memory_account_, frame.GetWireSize());
-    send_queue_.PushReply(std::move(frame));
+    if (group != nullptr) {
+      group->AddReply(std::move(frame));
+    } else {
+      send_queue_.PushReply(std::move(frame));
+    }
   } else if (status.code() == ErrorCode::kCorruption ||
              status.code() == ErrorCode::kPermissionDenied) {
     spdlog::warn("dropped a message from {}: {}", peer_.name, status.message());
@@ -169,6 +174,7 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
   // The caller may be one of the tasks.
   loop_.Post([self] {
     self->tasks_.reset();
+    self->group_requests_.clear();
     self->stream_.reset();
   });
 }
@@ -185,8 +191,7 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   hello_wait_interrupted_.NotifyAll();
   while (!is_closed_) {
     const RpcFrameHeader header = HIVEFS_CO_TRY(co_await reader.ReadHeader(kMaxRpcPayloadSize));
-    const bool is_exempt =
-        header.type != RpcFrameType::kRequest && header.payload_size <= kMaxExemptPayloadSize;
+    const bool is_exempt = !header.IsRequest() && header.payload_size <= kMaxExemptPayloadSize;
     const Status capacity =
         is_exempt ? Status() : memory_account_->CheckCapacity(header.payload_size);
     if (capacity.ok()) {
@@ -199,6 +204,9 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
       HIVEFS_CO_TRY(co_await reader.DiscardPayload(header));
       HIVEFS_CO_TRY(RefuseFrame(header, capacity));
     }
+    if (header.type != RpcFrameType::kGroupedRequest ||
+        group_requests_.size() == kMaxGroupRequestCount)
+      DispatchGroup();
     // Only one side stops reading, or both could wait for each other.
     while (!is_outgoing_ && send_queue_.GetReplyByteCount() > kMaxQueuedReplyByteCount) {
       co_await batch_taken_.Wait();
@@ -271,8 +279,11 @@ Task<Status> RpcConnection::WriteFrame(OutgoingRpcFrame frame) {
 Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
   switch (frame.header.type) {
     case RpcFrameType::kRequest:
-      observer_->DispatchRequest(*this, std::move(frame));
+    case RpcFrameType::kGroupedRequest: {
+      RpcMemoryCharge charge(memory_account_, frame.header.payload_size);
+      group_requests_.emplace_back(std::move(frame), std::move(charge));
       break;
+    }
     case RpcFrameType::kReply:
       send_queue_.CompleteCall(frame.header.call_id, std::move(frame.payload));
       break;
@@ -298,8 +309,19 @@ Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
   return {};
 }
 
+void RpcConnection::DispatchGroup() {
+  std::shared_ptr<RpcReplyGroup> group;
+  if (group_requests_.size() > 1)
+    group = RpcReplyGroup::Create({shared_from_this(), &send_queue_}, group_requests_.size());
+  for (auto& [request, charge] : group_requests_) {
+    request.reply_group = group;
+    observer_->DispatchRequest(*this, std::move(request));
+  }
+  group_requests_.clear();
+}
+
 Status RpcConnection::RefuseFrame(const RpcFrameHeader& header, const Status& reason) {
-  if (header.type == RpcFrameType::kRequest) {
+  if (header.IsRequest()) {
     SendReply(header.call_id, reason);
   } else if (header.type == RpcFrameType::kReply) {
     send_queue_.CompleteCall(header.call_id, Status(ErrorCode::kOutcomeUnknown, reason.message()));
@@ -336,6 +358,7 @@ Task<Status> RpcConnection::RunWriter() {
     std::vector<OutgoingRpcFrame> batch = send_queue_.TakeBatch();
     if (batch.empty()) continue;
     if (batch.back().header.type == RpcFrameType::kRequest) failure_detector_.RecordRequest();
+    if (peer_hello_->level >= kLevel1) MarkRequestGroups(batch);
     unacknowledged_time_.reset();
     batch_taken_.NotifyAll();
     is_writing_ = true;

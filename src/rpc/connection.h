@@ -60,7 +60,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   // Verifies that an idle peer still has the connection.
   void ProbePeer();
   // Answers the request with `call_id`. A one-way request has the id 0, and gets no answer.
-  void SendReply(uint64_t call_id, Result<BufferList> reply);
+  void SendReply(uint64_t call_id, Result<BufferList> reply, RpcReplyGroup* group = nullptr);
 
   std::optional<Closure> GetClosure() const;
   // Only the latest waiter is notified.
@@ -92,6 +92,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Task<Status> ForwardConnection(std::string target_address);
   Task<Status> WriteFrame(OutgoingRpcFrame frame);
   Status HandleFrame(IncomingRpcFrame frame);
+  void DispatchGroup();
   Status RefuseFrame(const RpcFrameHeader& header, const Status& reason);
   void HandleReceivedBytes();
   Task<Status> RunWriter();
@@ -126,6 +127,8 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   bool is_closed_ = false;
   // When the first bytes since the last write arrived.
   std::optional<TimePoint> unacknowledged_time_;
+  // The received requests of a group whose last frame has not arrived.
+  std::vector<std::pair<IncomingRpcFrame, RpcMemoryCharge>> group_requests_;
   RpcFailureDetector failure_detector_;
   Notifier batch_taken_;
   Notifier hello_wait_interrupted_;  // By the hello, or by a due probe.

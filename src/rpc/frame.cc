@@ -20,7 +20,7 @@ MutableBuffer AllocatePayload(size_t size) {
 
 Status ValidateHeader(const RpcFrameHeader& header, size_t max_payload_size) {
   if (header.type != RpcFrameType::kHello &&
-      (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kRelayedPeer)) {
+      (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kGroupedRequest)) {
     return MakeError(ErrorCode::kCorruption, "malformed message: unknown frame type {}",
                      static_cast<uint32_t>(header.type));
   }
@@ -35,8 +35,9 @@ Status ValidateHeader(const RpcFrameHeader& header, size_t max_payload_size) {
 }  // namespace
 
 OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList request) {
-  return {{.type = RpcFrameType::kRequest, .method_id = method.GetId(), .shard = shard},
-          std::move(request)};
+  return {.header = {.type = RpcFrameType::kRequest, .method_id = method.GetId(), .shard = shard},
+          .payload = std::move(request),
+          .is_grouped = method.is_grouped};
 }
 
 BufferList SerializeRpcFrames(std::span<OutgoingRpcFrame> frames) {

@@ -27,9 +27,10 @@ enum class RpcFrameType : uint32_t {
   kAnnouncement,  // A JournalId.
   kPing,
   kPong,
-  kProgress,      // The sender is receiving bytes.
-  kRelayRequest,  // The address of the node to which the receiver should forward the connection.
-  kRelayedPeer,   // From a relay: the Identity of the other end.
+  kProgress,        // The sender is receiving bytes.
+  kRelayRequest,    // The address of the node to which the receiver should forward the connection.
+  kRelayedPeer,     // From a relay: the Identity of the other end.
+  kGroupedRequest,  // A request that the next frame, also a request, belongs with. From level 1.
 };
 
 struct RpcFrameHeader {
@@ -38,6 +39,10 @@ struct RpcFrameHeader {
   uint32_t method_id = 0;  // In a hello, the wire version.
   ShardId shard;
   uint64_t call_id = 0;  // 0 in a request that needs no reply.
+
+  bool IsRequest() const {
+    return type == RpcFrameType::kRequest || type == RpcFrameType::kGroupedRequest;
+  }
 };
 static_assert(sizeof(RpcFrameHeader) == 24 && std::endian::native == std::endian::little);
 
@@ -45,13 +50,17 @@ struct OutgoingRpcFrame {
   RpcFrameHeader header;
   BufferList payload;
   std::shared_ptr<RpcMemoryCharge> memory_charge;  // Of a reply, until it is written.
+  bool is_grouped = false;                         // Of a call: Method::is_grouped.
 
   size_t GetWireSize() const { return sizeof(header) + GetTotalSize(payload); }
 };
 
+class RpcReplyGroup;
+
 struct IncomingRpcFrame {
   RpcFrameHeader header;
   Buffer payload;
+  std::shared_ptr<RpcReplyGroup> reply_group;  // Of a request in a group.
 };
 
 OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList request);

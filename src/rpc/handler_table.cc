@@ -11,11 +11,12 @@ constexpr size_t kHandlerOverheadByteCount = 4 * kKiB;
 // Answers one request exactly once: destruction before SendReply reports kOutcomeUnknown.
 class Responder {
  public:
-  Responder(RpcConnection& connection, const RpcFrameHeader& request)
+  Responder(RpcConnection& connection, IncomingRpcFrame& request)
       : connection_(connection.shared_from_this()),
-        call_id_(request.call_id),
+        call_id_(request.header.call_id),
+        reply_group_(std::move(request.reply_group)),
         memory_charge_(connection.memory_account(),
-                       request.payload_size + kHandlerOverheadByteCount) {}
+                       request.header.payload_size + kHandlerOverheadByteCount) {}
   Responder(Responder&&) noexcept = default;
   ~Responder() {
     if (connection_) SendReply(Status(ErrorCode::kOutcomeUnknown, "the handler was cancelled"));
@@ -25,12 +26,13 @@ class Responder {
   TimePoint arrival_time() const { return arrival_time_; }
 
   void SendReply(Result<BufferList> reply) {
-    std::exchange(connection_, nullptr)->SendReply(call_id_, std::move(reply));
+    std::exchange(connection_, nullptr)->SendReply(call_id_, std::move(reply), reply_group_.get());
   }
 
  private:
   std::shared_ptr<RpcConnection> connection_;
   uint64_t call_id_;
+  std::shared_ptr<RpcReplyGroup> reply_group_;
   RpcMemoryCharge memory_charge_;
   TimePoint arrival_time_ = GetTime();
 };
@@ -99,7 +101,7 @@ std::unique_ptr<HandlerRegistration> RpcHandlerTable::AddHandler(ShardId shard, 
 }
 
 void RpcHandlerTable::DispatchRequest(RpcConnection& connection, IncomingRpcFrame frame) {
-  Responder responder(connection, frame.header);
+  Responder responder(connection, frame);
   auto found = FindHandler({frame.header.shard, frame.header.method_id}, connection.peer());
   if (!found.ok()) {
     responder.SendReply(found.status());

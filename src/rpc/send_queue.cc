@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "async/wait.h"
+
 namespace hivefs {
 namespace {
 
@@ -12,24 +14,33 @@ constexpr size_t kBatchByteCount = kMiB;
 
 Task<Result<Buffer>> RpcSendQueue::Call(OutgoingRpcFrame frame) {
   const ReplyPromise promise;
+  const bool is_grouped = frame.is_grouped;
   const uint64_t call_id = HIVEFS_CO_TRY(PushCall(std::move(frame), promise));
   absl::Cleanup cancel_call = [&] { CancelCall(call_id); };
+  // The other calls of a group are queued before the writer starts.
+  if (is_grouped) co_await YieldToLoop();
+  WakeWriter();
   Result<Buffer> reply = co_await promise.GetFuture();
   std::move(cancel_call).Cancel();
   co_return reply;
 }
 
 Result<uint64_t> RpcSendQueue::PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply) {
-  MutexLock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!refusal_.ok()) return refusal_;
   const uint64_t call_id = ++last_call_id_;
   frame.header.call_id = call_id;
   calls_.emplace_hint(calls_.end(), call_id,
                       PendingCall{reply, requests_.insert(requests_.end(), std::move(frame))});
+  return call_id;
+}
+
+void RpcSendQueue::WakeWriter() {
+  MutexLock lock(mutex_);
+  if (requests_.empty()) return;
   const auto writer = std::exchange(writer_, std::nullopt);
   lock.Unlock();
   if (writer) writer->SetValue();
-  return call_id;
 }
 
 void RpcSendQueue::PushOneWayRequest(OutgoingRpcFrame frame) {

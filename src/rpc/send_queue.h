@@ -50,6 +50,7 @@ class RpcSendQueue {
 
   // Returns the call id.
   Result<uint64_t> PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply);
+  void WakeWriter();
   void CancelCall(uint64_t call_id);
   std::optional<ReplyPromise> RemoveCall(uint64_t call_id);
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "rpc/connection_table.h"
+#include "rpc/request_group.h"
 #include "simulation/simulation_test.h"
 
 namespace hivefs {
@@ -99,6 +100,32 @@ TEST_F(RpcEndpointTest, HandlersStartInOrderOfSending) {
   }
   simulator_.RunFor(5s);
   EXPECT_EQ(received_values_, values);
+}
+
+TEST_F(RpcEndpointTest, GroupedRepliesWaitForEachOtherButNotForASlowHandler) {
+  ASSERT_OK(CallNode());
+  Method method = EchoRequest::kMethod;
+  method.is_grouped = true;
+  // More calls than fit one group. The first one is slow.
+  std::vector<Duration> latencies(kMaxGroupRequestCount + 2);
+  host_.Call([&] {
+    for (size_t index = 0; index < latencies.size(); ++index) {
+      host_.Spawn([&, index]() -> Task<> {
+        const TimePoint start_time = GetTime();
+        const uint32_t delay_ms = index == 0 ? 5000 : 1000 + (index % 2 == 0 ? 0 : 10);
+        const Buffer reply = TakeValue(co_await host_endpoint_.CallRaw(
+            kAddress, {}, method, EncodeToBuffers(EchoRequest{index, delay_ms})));
+        EXPECT_EQ(TakeValue(DecodeMessage<uint64_t>(reply)), index);
+        latencies[index] = GetTime() - start_time;
+      });
+    }
+  });
+  simulator_.RunFor(10s);
+  EXPECT_GE(latencies[0], 5s);
+  for (size_t index = 1; index < latencies.size(); ++index) {
+    EXPECT_GE(latencies[index], 1010ms) << index;
+    EXPECT_LT(latencies[index], 1040ms) << index;
+  }
 }
 
 TEST_F(RpcEndpointTest, SlowHandlerAndStalledCallerDoNotFailACall) {
