@@ -32,6 +32,7 @@ enum class ErrorCode : uint8_t {
   kFenced,          // A newer mount or an eviction has superseded the caller.
   kConflict,        // The state that the request assumed has changed.
   kInternal,
+  kShardSplit,  // The shard is no longer in the map: group the chunks by hash again.
 };
 
 // The outcome of an operation that returns no value. Default-constructed, it is a success.

@@ -39,47 +39,17 @@ Status CheckChunkSize(const ChunkDescriptor& chunk, size_t stored_size) {
       chunk.hash.ToHex(), chunk.size, stored_size, kMaxChunkSize);
 }
 
-Result<std::vector<ContainerRecord>> VerifyAndRecompress(std::vector<EncodedChunk> chunks) {
+Result<std::vector<ContainerRecord>> VerifyUploadedChunks(std::vector<EncodedChunk> chunks) {
   std::vector<ContainerRecord> records;
   records.reserve(chunks.size());
   for (EncodedChunk& chunk : chunks) {
     // The checksum reads sequentially, and so loads the CPU cache faster than the hash would.
-    uint32_t checksum = ComputeCrc32c(chunk.bytes.view());
+    const uint32_t checksum = ComputeCrc32c(chunk.bytes.view());
     const Result<Buffer> bytes = VerifyChunk(chunk);
     if (!bytes.ok()) return Status(ErrorCode::kInvalidArgument, bytes.status().message());
-    CompressedBytes stored = RecompressChunk({chunk.compression, std::move(chunk.bytes)}, *bytes);
-    if (stored.compression != chunk.compression) checksum = ComputeCrc32c(stored.bytes.view());
-    records.push_back({.chunk = {chunk.descriptor, stored.compression, std::move(stored.bytes)},
-                       .checksum = checksum});
+    records.push_back({.chunk = std::move(chunk), .checksum = checksum});
   }
   return records;
-}
-
-// Divides compressible chunks among workers, so that no job takes much longer than the verification
-// of a full request. Costs are in verified bytes.
-Task<Result<std::vector<ContainerRecord>>> MakeUploadRecords(Environment& environment,
-                                                             std::vector<EncodedChunk> chunks) {
-  constexpr uint64_t kRecompressionCostFactor = 8;
-  std::vector<Future<Result<std::vector<ContainerRecord>>>> jobs;
-  for (auto chunk = chunks.begin(); chunk != chunks.end();) {
-    std::vector<EncodedChunk> job_chunks;
-    uint64_t cost = 0;
-    for (; chunk != chunks.end() && cost < kMaxRequestChunkBytes; ++chunk) {
-      const bool is_compressible =
-          chunk->compression != Compression::kNone || IsLikelyCompressible(chunk->bytes.view());
-      cost += chunk->descriptor.size * (is_compressible ? kRecompressionCostFactor : 1);
-      job_chunks.push_back(std::move(*chunk));
-    }
-    jobs.push_back(environment.RunOnWorkerIfLarge(cost, [input = std::move(job_chunks)]() mutable {
-      return VerifyAndRecompress(std::move(input));
-    }));
-  }
-  std::vector<ContainerRecord> records;
-  for (auto& job : jobs) {
-    std::vector<ContainerRecord> job_records = HIVEFS_CO_TRY(co_await job);
-    std::ranges::move(job_records, std::back_inserter(records));
-  }
-  co_return records;
 }
 
 }  // namespace
@@ -280,7 +250,10 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
                         "a node of shard {} is full; delete files or add nodes", shard_.id);
   }
   std::vector<ContainerRecord> records =
-      HIVEFS_CO_TRY(co_await MakeUploadRecords(shard_.node.environment, std::move(request.chunks)));
+      HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorkerIfLarge(
+          size, [chunks = std::move(request.chunks)]() mutable {
+            return VerifyUploadedChunks(std::move(chunks));
+          }));
   HIVEFS_CO_TRY(co_await StoreRecords(caller, std::move(records)));
   shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
@@ -340,16 +313,19 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
   co_await YieldToLoop();
   const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
   if (open_proposal_ == proposal) open_proposal_.reset();
-  while (shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
-    co_await SleepFor(kUnwritablePollInterval);
-  }
-  co_await pacer_.AdmitEntry(proposal->byte_count, proposal->attachment.size());
-  proposal->outcome =
-      co_await shard_.ProposeCommand(proposal->command, std::move(proposal->attachment));
+  proposal->outcome = co_await CommitBatch(proposal->command, std::move(proposal->attachment));
   for (const StoredChunkHeader& chunk : proposal->command.chunks)
     proposals_.erase(chunk.descriptor.hash);
   ++finished_upload_count_;
   proposal->finished.NotifyAll();
+}
+
+Task<Status> ChunkUploadService::CommitBatch(StoreChunksCommand command, BufferList chunk_bytes) {
+  while (shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
+    co_await SleepFor(kUnwritablePollInterval);
+  }
+  co_await pacer_.AdmitEntry(GetTotalSize(chunk_bytes), chunk_bytes.size());
+  co_return co_await shard_.ProposeCommand(std::move(command), std::move(chunk_bytes));
 }
 
 }  // namespace hivefs

@@ -49,6 +49,8 @@ class ChunkUploadService {
   Task<Status> StoreRecords(const Identity& caller, std::vector<ContainerRecord> records);
   std::shared_ptr<Proposal> AddToProposal(const ContainerRecord& record);
   Task<> RunProposal(std::shared_ptr<Proposal> proposal);
+  // Makes verified chunks durable and indexes them. `chunk_bytes` has one segment for each.
+  Task<Status> CommitBatch(StoreChunksCommand command, BufferList chunk_bytes);
 
   ChunkShardContext& shard_;
   CopyReader& reader_;

@@ -12,8 +12,8 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMinCompressibleSize = 128;
-// See journal/271-stored-bytes.md.
-constexpr int kZstdLevel = 3;
+// Level 3 stores 4.5% fewer bytes, for 1.5 times the CPU time (journal/1301-zstd-on-hosts.md).
+constexpr int kZstdLevel = 1;
 
 // Tests whether 512 sampled bytes are uniformly distributed, by counting the pairs of equal bytes.
 // Uniform bytes give 511 pairs, with a standard deviation of 23.
@@ -67,27 +67,11 @@ bool IsLikelyCompressible(std::string_view bytes) {
 
 CompressedBytes CompressChunk(Buffer bytes) {
   if (IsLikelyCompressible(bytes.view())) {
-    const MutableBuffer output(bytes.size() - bytes.size() / 8);
-    const int size =
-        LZ4_compress_default(bytes.data(), output.data(), static_cast<int>(bytes.size()),
-                             static_cast<int>(output.size()));
-    if (size > 0) return {Compression::kLz4, output.Share(0, size)};
+    const MutableBuffer output(bytes.size() - (bytes.size() / 16));
+    if (const std::optional<size_t> size = EncodeZstdFrame(bytes, output))
+      return {Compression::kZstd, output.Share(0, *size)};
   }
   return {Compression::kNone, std::move(bytes)};
-}
-
-CompressedBytes RecompressChunk(CompressedBytes received, const Buffer& bytes) {
-  if (received.compression == Compression::kZstd || !IsLikelyCompressible(bytes.view())) {
-    return received;
-  }
-  const MutableBuffer output(received.bytes.size() - received.bytes.size() / 16);
-  const std::optional<size_t> size = EncodeZstdFrame(bytes, output);
-  if (!size) return received;
-  // Every replica stores this frame, and the host then drops its copy of the chunk.
-  Buffer frame = output.Share(0, *size);
-  const MutableBuffer decoded(bytes.size());
-  if (!DecodeZstdFrame(frame, decoded) || decoded.Share() != bytes) return received;
-  return {Compression::kZstd, std::move(frame)};
 }
 
 Result<Buffer> DecompressChunk(Compression compression, Buffer bytes, uint32_t uncompressed_size) {

@@ -9,7 +9,8 @@
 
 namespace hivefs {
 
-// The values are part of the wire and disk formats: append only.
+// The values are part of the wire and disk formats: append only. Only hosts of level 0
+// produce kLz4.
 enum class Compression : uint8_t { kNone, kLz4, kZstd };
 
 struct CompressedBytes {
@@ -17,16 +18,11 @@ struct CompressedBytes {
   Buffer bytes;
 };
 
-// Tests a sample of `bytes`. The functions below do not try to compress other chunks.
+// Tests a sample of `bytes`. CompressChunk does not try to compress other chunks.
 bool IsLikelyCompressible(std::string_view bytes);
 
-// For hosts, whose CPU time is taken from applications. Returns `bytes` itself, with kNone, unless
-// LZ4 saves at least an eighth of them.
+// Returns `bytes` itself, with kNone, unless a zstd frame saves at least a sixteenth of them.
 CompressedBytes CompressChunk(Buffer bytes);
-
-// For nodes. `received` is an encoding of `bytes`. Returns it, unless a zstd frame saves at least a
-// sixteenth of its size and has been checked to decode to `bytes`.
-CompressedBytes RecompressChunk(CompressedBytes received, const Buffer& bytes);
 
 // Fails with kCorruption unless `bytes` decode to exactly `uncompressed_size` bytes, which is at
 // most kMaxChunkSize. Safe for untrusted input. kNone does not copy.

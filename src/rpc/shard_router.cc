@@ -102,6 +102,8 @@ class CachingShardRouter final : public ShardRouter {
             last_error->code() == ErrorCode::kNotLeader && last_error->detail() != 0;
         *last_error = reply.status();
         is_redirected = RecordFailure(shard, target->node, *last_error) && !was_redirected;
+      } else if (target.status().code() == ErrorCode::kShardSplit) {
+        co_return target.status();
       } else {
         *last_error = target.status();
       }
@@ -156,14 +158,18 @@ class CachingShardRouter final : public ShardRouter {
 
   Result<Target> SelectTarget(ShardId shard) {
     const auto map = GetShardMap();
+    const ShardInfo* info = map->FindShard(shard);
+    if (info == nullptr) {
+      return MakeError(ErrorCode::kShardSplit, "version {} of the shard map has no shard {}",
+                       map->version, shard);
+    }
     const MutexLock lock(mutex_);
     Route& route = routes_[shard];
     const NodeInfo* node = map->FindNode(route.node);
     // A stopping node has probably transferred its leadership. A redirect can still name it.
     const bool is_new_map = std::exchange(route.map_version, map->version) != map->version;
     if (node == nullptr || (is_new_map && node->is_stopping)) {
-      const ShardInfo* info = map->FindShard(shard);
-      if (info != nullptr) route.node = SelectNextNode(*map, info->nodes, route.next_replica_index);
+      route.node = SelectNextNode(*map, info->nodes, route.next_replica_index);
       node = map->FindNode(route.node);
     }
     if (node != nullptr) return Target{node->id, node->address};

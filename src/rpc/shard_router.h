@@ -42,6 +42,7 @@ class ShardRouter {
   // Calls the leader of `shard`. It follows redirects, refreshes the map, and retries on
   // kNotLeader, kUnavailable and kOutcomeUnknown, so `request` must be idempotent. At `deadline` it
   // fails with kTimeout and names the last error. `request` is encoded before this returns.
+  // It fails with kShardSplit, and an unknown outcome, once the map lacks `shard`.
   //
   // `interrupt` can cancel the call only while no node may have executed the request. After an
   // error reply it can cancel the caller again, so such a reply must mean that the request has no

@@ -47,11 +47,13 @@ class ChunkFetcher::GroupRead {
     if (have_all_answered && !has_io_errors_) FailAsDamaged();
   }
 
+  // Leaves chunks pending only if the shard has been split.
   Task<> RunWithRetries() {
     // A copy that moves between replicas, or a chunk that is deleted and stored again, can evade
     // one round.
     int complete_round_count = 0;
     for (Duration interval = 20ms;; interval = std::min(2 * interval, kMaxReadRetryInterval)) {
+      if (IsShardSplit()) co_return;
       const bool have_all_answered = co_await AskReplicas();
       if (pending_.empty()) co_return;
       const Status lookup_status = co_await FailDeletedChunks();
@@ -64,12 +66,16 @@ class ChunkFetcher::GroupRead {
     }
   }
 
+  std::vector<GroupedChunk> TakePendingChunks() { return std::exchange(pending_, {}); }
+
   bool HasQueuedReply() const {
     return std::ranges::any_of(start_times_,
                                [this](const auto& entry) { return IsReplyQueued(entry.first); });
   }
 
  private:
+  bool IsShardSplit() const { return fetcher_.router_.GetShardMap()->FindShard(shard_) == nullptr; }
+
   // True if `node` is sending replies, and has answered no much later request. Its reply then waits
   // for the link, and not for a disk.
   bool IsReplyQueued(NodeId node) const {
@@ -125,7 +131,8 @@ class ChunkFetcher::GroupRead {
       }
       if (pending_.empty()) break;
     }
-    co_return answer_count_ == nodes.size() && newest_map_version_ <= map_version;
+    co_return answer_count_ == nodes.size() && newest_map_version_ <= map_version &&
+        !IsShardSplit();
   }
 
   Task<> AskReplica(NodeInfo node) {
@@ -321,16 +328,21 @@ Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
 
   std::deque<GroupRead> reads;
   Notifier read_ended;
+  std::function<void(std::vector<ChunkShardGroup>)> start_reads;
   TaskScope tasks;
-  for (ChunkShardGroup& group :
-       GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount)) {
-    GroupRead& read = reads.emplace_back(*this, std::move(group), results);
-    tasks.Spawn([&read, &read_ended, retries]() -> Task<> {
-      Task<> task = retries ? read.RunWithRetries() : read.RunOnce();
-      co_await task;
-      read_ended.NotifyAll();
-    });
-  }
+  start_reads = [&](std::vector<ChunkShardGroup> groups) {
+    for (ChunkShardGroup& group : groups) {
+      tasks.Spawn([&, &read = reads.emplace_back(*this, std::move(group), results)]() -> Task<> {
+        Task<> task = retries ? read.RunWithRetries() : read.RunOnce();
+        co_await task;
+        if (std::vector<GroupedChunk> pending = read.TakePendingChunks();
+            retries && !pending.empty())
+          start_reads(RegroupChunks(*router_.GetShardMap(), std::move(pending)));
+        read_ended.NotifyAll();
+      });
+    }
+  };
+  start_reads(GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount));
   const auto wait_for_reads = [&]() -> Task<> {
     while (tasks.size() > 0) co_await read_ended.Wait();
   };
@@ -344,6 +356,7 @@ Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
 
 std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  if (map->FindShard(shard) == nullptr) return {};
   const ShardInfo& info = *map->FindShard(shard);
   std::vector<NodeId> ids = GetHolderNodes(*map, info);
   // A repair reads each chunk once, so no holder's cache is worth preferring.

@@ -21,15 +21,6 @@ OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
   return request;
 }
 
-UploadRequest CompressChunks(UploadRequest request) {
-  for (EncodedChunk& chunk : request.chunks) {
-    CompressedBytes compressed = CompressChunk(std::move(chunk.bytes));
-    chunk.compression = compressed.compression;
-    chunk.bytes = std::move(compressed.bytes);
-  }
-  return request;
-}
-
 }  // namespace
 
 // Stores one group of a batch.
@@ -43,7 +34,30 @@ class ChunkUploader::ShardUpload {
         pending_(std::move(group.chunks)),
         deadline_(deadline) {}
 
+  static Task<Status> StoreGroups(ChunkUploader& uploader, const ChunkUploadBatch& batch,
+                                  std::vector<ChunkShardGroup> groups, bool is_batch_small,
+                                  TimePoint deadline) {
+    std::vector<ShardUpload> uploads;
+    uploads.reserve(groups.size());
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(groups.size());
+    for (ChunkShardGroup& group : groups)
+      tasks.push_back(
+          uploads.emplace_back(uploader, batch, std::move(group), deadline).Run(is_batch_small));
+    co_return co_await AwaitAllOk(std::move(tasks));
+  }
+
+ private:
   Task<Status> Run(bool is_batch_small) {
+    const Status status = co_await StorePendingChunks(is_batch_small);
+    if (status.code() != ErrorCode::kShardSplit) co_return status;
+    std::ranges::move(missing_, std::back_inserter(pending_));
+    co_return co_await StoreGroups(
+        uploader_, batch_, RegroupChunks(*uploader_.router_.GetShardMap(), std::move(pending_)),
+        is_batch_small, deadline_);
+  }
+
+  Task<Status> StorePendingChunks(bool is_batch_small) {
     // After a failure, such as kNoSpace, an Offer may still find the chunks stored.
     if (is_batch_small && (co_await UploadChunks(pending_)).ok()) co_return Status();
     const uint64_t claim_id = GenerateRandom() | 1;
@@ -56,13 +70,13 @@ class ChunkUploader::ShardUpload {
       if (batch_.start_time != kNoDeadline) request.age_ms = (GetTime() - batch_.start_time) / 1ms;
       const std::vector<OfferAnswer> answers =
           HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
-      const std::vector<GroupedChunk> missing = TakeMissingChunks(answers, wait_count);
-      if (!missing.empty()) HIVEFS_CO_TRY(co_await UploadChunks(missing));
+      missing_ = TakeMissingChunks(answers, wait_count);
+      if (!missing_.empty()) HIVEFS_CO_TRY(co_await UploadChunks(missing_));
+      missing_.clear();
     }
     co_return Status();
   }
 
- private:
   // Reports the stored chunks, and leaves those to wait for in pending_.
   std::vector<GroupedChunk> TakeMissingChunks(const std::vector<OfferAnswer>& answers,
                                               int wait_count) {
@@ -87,18 +101,16 @@ class ChunkUploader::ShardUpload {
     std::vector<Buffer> buffers = HIVEFS_CO_TRY(co_await batch_.load_chunks(std::move(indexes)));
     HIVEFS_CHECK(buffers.size() == chunks.size());
 
-    const size_t byte_count = GetTotalSize(buffers);
     UploadRequest uncompressed;
     for (size_t index = 0; index < chunks.size(); ++index) {
       uncompressed.chunks.push_back(
           {.descriptor = chunks[index].descriptor, .bytes = std::move(buffers[index])});
     }
-    const UploadRequest request = co_await uploader_.environment_.RunOnWorkerIfLarge(
-        byte_count,
-        [input = std::move(uncompressed)]() mutable { return CompressChunks(std::move(input)); });
+    const UploadRequest request =
+        co_await uploader_.compressor_.CompressUpload(std::move(uncompressed));
     const Result<UploadReply> reply = co_await uploader_.router_.Call(shard_, request, deadline_);
     if (reply.ok() ? reply->is_pool_full : reply.status().code() == ErrorCode::kNoSpace) {
-      uploader_.MarkShardFull(shard_);
+      uploader_.MarkShardFull(chunks.front().descriptor.hash);
     }
     if (!reply.ok()) co_return reply.status();
     for (const EncodedChunk& chunk : request.chunks) {
@@ -121,7 +133,8 @@ class ChunkUploader::ShardUpload {
   ChunkUploader& uploader_;
   const ChunkUploadBatch& batch_;
   const ShardId shard_;
-  std::vector<GroupedChunk> pending_;
+  std::vector<GroupedChunk> pending_;  // To offer.
+  std::vector<GroupedChunk> missing_;  // Being uploaded.
   const TimePoint deadline_;
 };
 
@@ -140,6 +153,8 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
 
   std::vector<OfferAnswer> answers(chunks.size());
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
+    if (replies[group_index].status().code() == ErrorCode::kShardSplit)
+      co_return co_await OfferChunks(std::move(chunks), deadline);
     if (!replies[group_index].ok()) co_return replies[group_index].status();
     auto answer = replies[group_index]->begin();
     for (const GroupedChunk& chunk : groups[group_index].chunks) {
@@ -151,18 +166,12 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
 }
 
 Task<Status> ChunkUploader::StoreChunks(ChunkUploadBatch batch, TimePoint deadline) {
-  std::vector<ShardUpload> uploads;
-  for (ChunkShardGroup& group : GroupChunksByShard(*router_.GetShardMap(), batch.chunks,
-                                                   kMaxRequestChunkCount, kMaxRequestChunkBytes)) {
-    uploads.emplace_back(*this, batch, std::move(group), deadline);
-  }
   uint64_t byte_count = 0;
   for (const ChunkDescriptor& chunk : batch.chunks) byte_count += chunk.size;
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(uploads.size());
-  for (ShardUpload& upload : uploads)
-    tasks.push_back(upload.Run(byte_count <= kMaxUnofferedBatchBytes));
-  co_return co_await AwaitAllOk(std::move(tasks));
+  std::vector<ChunkShardGroup> groups = GroupChunksByShard(
+      *router_.GetShardMap(), batch.chunks, kMaxRequestChunkCount, kMaxRequestChunkBytes);
+  co_return co_await ShardUpload::StoreGroups(*this, batch, std::move(groups),
+                                              byte_count <= kMaxUnofferedBatchBytes, deadline);
 }
 
 Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, OfferRequest request,
@@ -172,22 +181,23 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, O
     co_return MakeError(ErrorCode::kCorruption, "shard {} gave {} answers for {} offered chunks",
                         shard, reply.answers.size(), request.chunks.size());
   }
-  if (reply.is_pool_full) MarkShardFull(shard);
+  if (reply.is_pool_full) MarkShardFull(request.chunks.front().hash);
   co_return std::move(reply.answers);
 }
 
-void ChunkUploader::MarkShardFull(ShardId shard) {
-  if (std::ranges::find(full_shards_, shard) != full_shards_.end()) return;
-  full_shards_.push_back(shard);
-  if (full_shards_.size() == 1) scope_.Spawn(PollFullShards());
+void ChunkUploader::MarkShardFull(const ChunkHash& hash) {
+  const bool was_pool_full = IsPoolFull();
+  full_shards_.try_emplace(router_.GetShardMap()->GetChunkShard(hash).range_begin, hash);
+  if (!was_pool_full) scope_.Spawn(PollFullShards());
 }
 
 Task<> ChunkUploader::PollFullShards() {
   while (!full_shards_.empty()) {
-    const ShardId shard = full_shards_.front();
+    const auto [range_begin, hash] = *full_shards_.begin();
+    const ShardId shard = router_.GetShardMap()->GetChunkShard(hash).id;
     const Result<OfferReply> reply = co_await router_.Call(shard, OfferRequest{});
     if (reply.ok() && !reply->is_pool_full) {
-      std::erase(full_shards_, shard);
+      full_shards_.erase(range_begin);
     } else {
       co_await SleepFor(kFullPoolPollInterval);
     }

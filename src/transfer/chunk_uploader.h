@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "async/task_scope.h"
 #include "io/environment.h"
 #include "protocol/chunk.h"
 #include "rpc/shard_router.h"
+#include "transfer/upload_compressor.h"
 
 namespace hivefs {
 
@@ -38,7 +40,7 @@ struct ChunkUploadStatistics {
 class ChunkUploader {
  public:
   ChunkUploader(Environment& environment, ShardRouter& router)
-      : environment_(environment), router_(router) {}
+      : router_(router), compressor_(environment) {}
 
   // Optional, and makes StoreChunks cheaper. An owner that calls it does so for every Prepare,
   // before it stores those chunks.
@@ -65,15 +67,16 @@ class ChunkUploader {
 
   Task<Result<std::vector<OfferAnswer>>> SendOffer(ShardId shard, OfferRequest request,
                                                    TimePoint deadline);
-  void MarkShardFull(ShardId shard);
+  void MarkShardFull(const ChunkHash& hash);
   Task<> PollFullShards();
 
-  Environment& environment_;
   ShardRouter& router_;
+  UploadCompressor compressor_;
   ChunkUploadStatistics statistics_;
   bool is_replaying_ = false;
   uint64_t prepare_epoch_ = 0;
-  std::vector<ShardId> full_shards_;
+  // A hash of each full shard, by the start of its range. Unlike an id, it outlasts a split.
+  std::map<uint32_t, ChunkHash> full_shards_;
   TaskScope scope_;
 };
 

@@ -33,4 +33,15 @@ std::vector<ChunkShardGroup> GroupChunksByShard(const ShardMap& map,
   return groups;
 }
 
+std::vector<ChunkShardGroup> RegroupChunks(const ShardMap& map, std::vector<GroupedChunk> chunks) {
+  std::vector<ChunkDescriptor> descriptors;
+  descriptors.reserve(chunks.size());
+  for (const GroupedChunk& chunk : chunks) descriptors.push_back(chunk.descriptor);
+  std::vector<ChunkShardGroup> groups = GroupChunksByShard(map, descriptors, chunks.size());
+  for (ChunkShardGroup& group : groups) {
+    for (GroupedChunk& chunk : group.chunks) chunk = std::move(chunks[chunk.indexes.front()]);
+  }
+  return groups;
+}
+
 }  // namespace hivefs

@@ -27,4 +27,7 @@ std::vector<ChunkShardGroup> GroupChunksByShard(const ShardMap& map,
                                                 const std::vector<ChunkDescriptor>& chunks,
                                                 size_t max_count, uint64_t max_bytes = UINT64_MAX);
 
+// Divides the remaining `chunks` of a group among the shards that a split has left in `map`.
+std::vector<ChunkShardGroup> RegroupChunks(const ShardMap& map, std::vector<GroupedChunk> chunks);
+
 }  // namespace hivefs

@@ -1,5 +1,6 @@
 #include "chunking/compression.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/lz4_encoder.h"
 
 namespace hivefs {
 namespace {
@@ -26,9 +27,9 @@ void CheckFuzzInput(const Buffer& input) {
   if (input.size() <= kChangeByteCount) return;
   const std::string_view changes = input.view().substr(0, kChangeByteCount);
   const Buffer chunk = JoinBuffers(BufferList(8, input.Slice(kChangeByteCount)));
-  const CompressedBytes received = CompressChunk(chunk);
-  CheckDecoder(received, chunk, changes);
-  CheckDecoder(RecompressChunk(received, chunk), chunk, changes);
+  CheckDecoder(CompressChunk(chunk), chunk, changes);
+  if (const Buffer block = EncodeLz4Block(chunk); !block.empty())
+    CheckDecoder({Compression::kLz4, block}, chunk, changes);
 }
 
 }  // namespace hivefs

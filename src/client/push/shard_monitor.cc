@@ -54,7 +54,9 @@ Task<> ShardMonitor::WaitForMajorityLoss(ShardId shard) {
 // Only the endpoint's failure detector tells a silent node from a slow one, so this has no timeout.
 Task<bool> ShardMonitor::ProbeNodes(ShardId shard, bool needs_majority) {
   const auto map = router_.GetShardMap();
-  const auto& nodes = map->FindShard(shard)->nodes;
+  const ShardInfo* info = map->FindShard(shard);
+  if (info == nullptr) co_return true;  // It was split, so its probe is about to end.
+  const auto& nodes = info->nodes;
   const size_t min_count = needs_majority ? (nodes.size() / 2) + 1 : 1;
   size_t answer_count = 0;
   size_t failure_count = 0;

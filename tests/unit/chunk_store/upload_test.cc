@@ -121,9 +121,9 @@ TEST_F(ChunkUploadTest, CompressesWhereItPays) {
   EXPECT_LT(shard.stored_bytes, 9 * kKiB);
 }
 
-TEST_F(ChunkUploadTest, LeaderRecompressesForAllReplicas) {
+TEST_F(ChunkUploadTest, AllReplicasStoreEntropyCodedChunks) {
   StartPool();
-  // Random letters have few repeats for LZ4, but only four bits of entropy each.
+  // Random letters have few repeats, but only four bits of entropy each.
   TestChunks chunks;
   for (int index = 0; index < 32; ++index) {
     std::string letters = random_.GenerateBytes(index % 2 == 0 ? 64 * kKiB : 48 * kKiB);

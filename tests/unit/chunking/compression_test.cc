@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "chunking/parameters.h"
+#include "fuzz/lz4_encoder.h"
 #include "test_bytes.h"
 
 namespace hivefs {
@@ -17,7 +18,8 @@ Buffer MakeText() {
 TEST(CompressionTest, RoundTripsText) {
   const Buffer text = MakeText();
   const CompressedBytes compressed = CompressChunk(text);
-  EXPECT_LT(compressed.bytes.size(), text.size() / 2);
+  EXPECT_EQ(compressed.compression, Compression::kZstd);
+  EXPECT_LT(compressed.bytes.size(), EncodeLz4Block(text).size() / 2);
   EXPECT_EQ(*DecompressChunk(compressed.compression, compressed.bytes, text.size()), text);
 }
 
@@ -33,7 +35,7 @@ TEST(CompressionTest, SharesIncompressibleBytes) {
 
 TEST(CompressionTest, RejectsMalformedInput) {
   const Buffer text = MakeText();
-  const Buffer bytes = CompressChunk(text).bytes;
+  const Buffer bytes = EncodeLz4Block(text);
   for (const auto& result : {DecompressChunk(Compression::kLz4, bytes, text.size() - 1),
                              DecompressChunk(Compression::kLz4, bytes, text.size() + 1),
                              DecompressChunk(Compression::kLz4, bytes, kMaxChunkSize + 1),
@@ -44,35 +46,31 @@ TEST(CompressionTest, RejectsMalformedInput) {
   }
 }
 
-TEST(CompressionTest, RecompressionShrinksLz4) {
+TEST(CompressionTest, DecodesLz4) {
   const Buffer text = MakeText();
-  const CompressedBytes received = CompressChunk(text);
-  const CompressedBytes stored = RecompressChunk(received, text);
-  EXPECT_EQ(stored.compression, Compression::kZstd);
-  EXPECT_LT(stored.bytes.size(), received.bytes.size() / 2);
-  EXPECT_EQ(*DecompressChunk(stored.compression, stored.bytes, text.size()), text);
+  EXPECT_EQ(*DecompressChunk(Compression::kLz4, EncodeLz4Block(text), text.size()), text);
 }
 
-TEST(CompressionTest, RecompressionSharesBytesThatShrinkLittle) {
+TEST(CompressionTest, SharesBytesThatShrinkLittle) {
   std::mt19937_64 random(1);
   std::string content = DrawBytes(random, 65536);
   for (size_t offset = 0; offset < content.size(); offset += 2048)
     content.replace(offset, 16, 16, 'x');
   ASSERT_TRUE(IsLikelyCompressible(content));
   const Buffer bytes = Buffer::FromString(content);
-  const CompressedBytes stored = RecompressChunk({Compression::kNone, bytes}, bytes);
+  const CompressedBytes stored = CompressChunk(bytes);
   EXPECT_EQ(stored.compression, Compression::kNone);
   EXPECT_EQ(stored.bytes.data(), bytes.data());
 }
 
 TEST(CompressionTest, RejectsAllButOneZstdFrameOfTheGivenSize) {
   const Buffer text = MakeText();
-  const Buffer frame = RecompressChunk({Compression::kNone, text}, text).bytes;
+  const Buffer frame = CompressChunk(text).bytes;
   for (const auto& [bytes, size] :
        {std::pair(frame, text.size() - 1), std::pair(frame, text.size() + 1),
         std::pair(Buffer(), size_t{0}), std::pair(frame.Slice(0, frame.size() - 1), text.size()),
         std::pair(JoinBuffers({frame, frame}), 2 * text.size()),
-        std::pair(CompressChunk(text).bytes, text.size())}) {
+        std::pair(EncodeLz4Block(text), text.size())}) {
     EXPECT_EQ(DecompressChunk(Compression::kZstd, bytes, size).status().code(),
               ErrorCode::kCorruption);
   }
