@@ -30,6 +30,8 @@ has led, so the shard waits.
 
 ## Not covered
 
+[1440](1440-unreported-losses-of-small-groups.md) closes these cases.
+
 - One of two voters and a learner can commit the learner's promotion. If both then lose their disks, and the map still assigns the other
   voter, that one is elected. A new learner's disk is empty too, so a rule for this would stop a group after a single lost disk.
 - The map is no evidence if the group has shrunk and the map has assigned the removed voter again, which has received nothing since. Nor

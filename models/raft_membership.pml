@@ -4,12 +4,15 @@
  * moves at most one voter, promotes only learners, and follows the commit of
  * the previous one. Nodes hold any prefix of the log, and know of its last
  * commit or not. Node 0 then returns with any earlier prefix and recovers. If
- * it is still a voter, its vote floor must cover every committed entry.
+ * it is still a voter, its vote floor must cover every committed entry, or it
+ * must know that it may have been the sole voter. One of two voters is removed
+ * only after an announcement, which lists it as a learner too. Promotions
+ * commit as in release 0.3.0, which needs fewer voters than later ones.
  * Elections are in raft_restart.pml. A sole voter also asks the nodes of the
  * shard map, which only tests/unit/raft/fork_test.cc checks.
  * Each BUG_* macro removes one rule, and must produce a violation. */
 #define NODE_COUNT 5
-#define MAX_INDEX 4
+#define MAX_INDEX 5
 
 #define BIT(node) (1 << (node))
 #define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1) + (set >> 4))
@@ -23,6 +26,7 @@ byte responded = BIT(0);
 byte reported_indexes; /* a bit for each membership that a response names */
 byte newest_committed;
 byte vote_floor;
+bool may_be_sole_voter;
 
 hidden byte i, set;
 
@@ -45,10 +49,12 @@ inline add_response(node) {
 }
 
 inline find_awaited_nodes() {
+  may_be_sole_voter = false;
   for (i : newest_committed .. MAX_INDEX) {
     if
     :: reported_indexes & BIT(i) ->
       set = voters[i];
+      may_be_sole_voter = may_be_sole_voter || (set & ~learners[i]) == BIT(0);
 #ifndef BUG_NEVER_ASK_LEARNERS
       set = (COUNT(set) <= 2 && (set & BIT(0)) -> set | learners[i] : set);
 #endif
@@ -75,6 +81,15 @@ active proctype run_group() {
           append_membership(voters[last_index] | BIT(node), learners[last_index] - BIT(node))
         :: (voters[last_index] & BIT(node)) && COUNT(voters[last_index]) > 2 ->
           append_membership(voters[last_index] - BIT(node), learners[last_index])
+        :: (voters[last_index] & BIT(node)) && COUNT(voters[last_index]) == 2 ->
+#ifndef BUG_NO_ANNOUNCEMENT
+          if
+          :: learners[last_index] != BIT(node) -> append_membership(voters[last_index], BIT(node))
+          :: else -> append_membership(voters[last_index] - BIT(node), 0)
+          fi
+#else
+          append_membership(voters[last_index] - BIT(node), 0)
+#endif
         :: !(voters[last_index] & BIT(node)) ->
           append_membership(voters[last_index], learners[last_index] ^ BIT(node))
         :: else
@@ -116,6 +131,6 @@ active proctype run_group() {
 #endif
       vote_floor = (held_index[node] > vote_floor -> held_index[node] : vote_floor)
     od;
-    assert(vote_floor >= commit_index)
+    assert(vote_floor >= commit_index || may_be_sole_voter)
   }
 }

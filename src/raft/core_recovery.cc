@@ -80,9 +80,11 @@ void RaftCore::FinishRecoveryIfComplete() {
   if (!recovery_ || !recovery_->IsComplete(memberships_, disk_condition()) || MustBootstrapGroup())
     return;
   const uint64_t highest_term = recovery_->highest_term();
+  // A later recovery of this process follows the loss of the entries that the first one awaited.
+  const uint64_t counted_term = is_recovering_ ? highest_term : std::max(highest_term, term());
   const bool is_loss_counted =
-      highest_term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
-  if (GetEligibility() == RaftEligibility::kRestoredDisk && !is_loss_counted &&
+      counted_term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
+  if (IsRecoveringFromRestore() && !is_loss_counted &&
       recovery_->HasRestoredMajority(memberships_)) {
     CountDataLoss(highest_term, /*is_accepted=*/false);
   }

@@ -146,6 +146,7 @@ RaftPlacement RaftGroup::GetPlacement() {
       .assigned_nodes = shard->ListReplicaNodes(),
       .unverified_nodes = services_.monitor.ListUnverifiedNodes(*map),
       .has_sole_voter = shard->nodes.size() == 1,
+      .may_omit_announcements = map->GetLevels().node < kLevel1,
       // The control leader confirms the map for sole voters, and cannot do so for its own shard.
       .must_verify_map = shard_ == kControlShard || HasRestoredDisk()};
   std::ranges::copy_if(placement.unverified_nodes, std::back_inserter(placement.unlisted_nodes),

@@ -74,6 +74,17 @@ std::vector<NodeId> ListMembers(const RaftMemberSets& members) {
   return nodes;
 }
 
+RaftMemberSets PlanMembers(const RaftReplicaStatus& status, const RaftMemberSets& target) {
+  RaftMemberSets next{.voters = PlanVoters(status, target.voters), .learners = ListMembers(target)};
+  std::erase_if(next.learners, [&](NodeId node) { return ContainsNode(next.voters, node); });
+  if (status.voters.size() != 2 || next.voters.size() != 1) return next;
+  // The leader commits the removal of the only other voter alone. Both first commit an
+  // announcement, which that voter reports to the leader's recovery if the leader loses its disk.
+  const NodeId removed_voter = status.voters[status.voters[0] == status.leader ? 1 : 0];
+  if (ContainsNode(status.learners, removed_voter)) return next;
+  return {.voters = status.voters, .learners = {removed_voter}};
+}
+
 }  // namespace
 
 Status ValidateRaftMembers(const RaftMemberSets& members) {
@@ -107,8 +118,7 @@ bool AdvanceRaftMembership(RaftCore& core, const RaftMemberSets& target) {
   }
   const RaftMemberSets current{.voters = status.voters, .learners = status.learners};
   if (current == target) return status.is_membership_final;
-  RaftMemberSets next{.voters = PlanVoters(status, target.voters), .learners = ListMembers(target)};
-  std::erase_if(next.learners, [&](NodeId node) { return ContainsNode(next.voters, node); });
+  RaftMemberSets next = PlanMembers(status, target);
   if (next != current) {
     core.ProposeMembership(std::move(next.voters), std::move(next.learners));
   } else if (!ContainsNode(target.voters, status.leader) &&

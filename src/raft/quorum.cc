@@ -42,7 +42,10 @@ uint64_t GetRaftQuorumValue(const std::vector<NodeId>& voters, RaftVoterValues g
 uint64_t GetRaftQuorumValue(const RaftMemberships& memberships, RaftVoterValues get_value) {
   const auto& [committed, latest] = memberships;
   if (!AllowsEnlargedQuorum(committed.voters)) {
-    return ComputeQuorumValue(latest.voters, get_value, /*allows_enlarged_quorum=*/false);
+    // Both of two voters take part in a promotion, so that either can report it to a recovery.
+    const bool grows_to_three = AllowsEnlargedQuorum(latest.voters) && committed.voters.size() == 2;
+    return ComputeQuorumValue(grows_to_three ? committed.voters : latest.voters, get_value,
+                              /*allows_enlarged_quorum=*/false);
   }
   const uint64_t latest_value = GetRaftQuorumValue(latest.voters, get_value);
   if (committed.position == latest.position) return latest_value;

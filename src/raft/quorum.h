@@ -22,8 +22,8 @@ struct RaftVoterValue {
 };
 using RaftVoterValues = absl::FunctionRef<RaftVoterValue(NodeId)>;
 
-// One of two voters changes the membership without the other, to replace it. Both together may
-// therefore know nothing of a committed change, so they are no enlarged quorum.
+// One of two voters removes the other without its acknowledgement. Both together may therefore know
+// nothing of a committed change, so they are no enlarged quorum.
 inline bool AllowsEnlargedQuorum(const std::vector<NodeId>& voters) { return voters.size() > 2; }
 
 // Returns the greatest value that a quorum of the n `voters` has reached, or 0. A quorum is a

@@ -39,6 +39,7 @@ inline bool ContainsNode(const std::vector<NodeId>& nodes, NodeId node) {
 struct RaftMembership {
   RaftPosition position;  // Of the entry that introduced it.
   std::vector<NodeId> voters;
+  // One of two voters is also listed here to announce its removal, and still votes.
   std::vector<NodeId> learners;
 
   bool HasVoter(NodeId node) const { return ContainsNode(voters, node); }

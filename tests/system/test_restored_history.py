@@ -95,6 +95,25 @@ def test_restored_first_node_waits_for_nodes_that_its_map_lacks(start_cluster):
     assert_files_exist(cluster, paths)
 
 
+def test_restored_and_emptied_voter_of_two_wait_for_the_later_nodes(start_cluster):
+    cluster = start_cluster(nodes=2, hosts=1, metadata_shards=2, chunk_shards=2)
+    cluster.kill("node-1")
+    backup = Backup(cluster, ["node-1"])
+    cluster.up(nodes=5)
+    cluster.collect_garbage()
+    paths = create_files(cluster, "after-growth")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.kill("node-*")
+    backup.restore()
+    shutil.rmtree(cluster.directory / "node-0")
+    election_count = count_elections(cluster, "node-0", "node-1")
+    cluster.start("node-0", "node-1")
+    time.sleep(ELECTION_SECONDS)
+    assert count_elections(cluster, "node-0", "node-1") == election_count
+    cluster.start("node-*")
+    assert_files_exist(cluster, paths)
+
+
 def test_first_machine_that_led_alone_after_its_restore_is_stopped(start_cluster):
     cluster, paths = grow_and_restore_first_node(start_cluster, is_whole_machine=True)
     cluster.pause("node-1", "node-2")

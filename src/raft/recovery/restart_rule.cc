@@ -25,7 +25,17 @@ std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
   return memberships;
 }
 
+bool RaftRecovery::HasAnnouncedRemoval(const RaftMemberships& local) const {
+  return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {
+    return membership->HasVoter(self_) &&
+           std::ranges::any_of(membership->learners, [&](NodeId node) {
+             return node != self_ && membership->HasVoter(node);
+           });
+  });
+}
+
 std::vector<NodeId> RaftRecovery::ListRemovableVoters(const RaftMemberships& local) const {
+  if (!placement_.may_omit_announcements) return {};
   std::vector<NodeId> nodes;
   for (const RaftMembership* membership : GetCurrentMemberships(local)) {
     if (membership->voters.size() != 2 || !membership->HasVoter(self_)) continue;
@@ -44,7 +54,9 @@ std::vector<NodeId> RaftRecovery::ListRemovableVoters(const RaftMemberships& loc
 }
 
 bool RaftRecovery::MayHaveBecomeSoleVoter(const RaftMemberships& local) const {
-  // A leader shrinks a group to one voter only if the map says so. The group may have grown since.
+  if (HasAnnouncedRemoval(local)) return true;
+  // Level 0 only: a leader shrinks a group to one voter only if the map says so. The group may have
+  // grown since.
   const std::vector<NodeId>& assigned_nodes = placement_.assigned_nodes;
   return std::ranges::any_of(ListRemovableVoters(local), [&](NodeId peer) {
     return placement_.has_sole_voter ||
@@ -57,7 +69,7 @@ bool RaftRecovery::MayHaveOnlyOutdatedVoters(const RaftMemberships& local) const
     return membership->voters.size() == 1 && membership->HasVoter(self_);
   };
   return std::ranges::any_of(GetCurrentMemberships(local), is_sole_voter) ||
-         HasRestoredMajority(local);
+         HasAnnouncedRemoval(local) || HasRestoredMajority(local);
 }
 
 std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
@@ -100,7 +112,9 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
       nodes.push_back(node);
     }
   }
-  if (placement_.must_verify_map && MayHaveOnlyOutdatedVoters(local)) {
+  // The control leader confirms the map only for a node whose own log makes it the sole voter.
+  if ((placement_.must_verify_map && MayHaveOnlyOutdatedVoters(local)) ||
+      HasAnnouncedRemoval(local)) {
     for (const NodeId node : placement_.unverified_nodes) {
       if (!ContainsNode(nodes, node)) nodes.push_back(node);
     }
@@ -119,7 +133,7 @@ bool RaftRecovery::IsComplete(const RaftMemberships& local,
       std::ranges::any_of(GetCurrentMemberships(local), precedes_removal)) {
     return false;
   }
-  // MayHaveBecomeSoleVoter needs a map that is at least as new as that of the other voter.
+  // Level 0 only: MayHaveBecomeSoleVoter needs a map as new as that of the other voter.
   const auto is_unverified = [this](NodeId node) {
     return ContainsNode(placement_.unverified_nodes, node);
   };
@@ -129,6 +143,16 @@ bool RaftRecovery::IsComplete(const RaftMemberships& local,
   }
   return !GetRequiredNodes(local).empty() && GetAwaitedNodes(local).empty() &&
          !HasLostMajority(local, disk_condition);
+}
+
+bool RaftRecovery::HasRestoredDisk(NodeId node) const {
+  if (node == self_) return has_restored_disk_;
+  return HasResponse(node) && responses_.at(node).has_restored_disk;
+}
+
+bool RaftRecovery::HasReportedLoss(NodeId peer) const {
+  return HasResponse(peer) && (responses_.at(peer).has_restored_disk ||
+                               responses_.at(peer).disk_condition != RaftDiskCondition::kIntact);
 }
 
 bool RaftRecovery::HasLostState(RaftDiskCondition disk_condition) const {
@@ -144,15 +168,15 @@ bool RaftRecovery::HasLostState(RaftDiskCondition disk_condition) const {
 bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
                                    RaftDiskCondition disk_condition) const {
   if (!HasLostState(disk_condition)) return false;
-  // A removed replica knows the last membership of its deleted log.
-  if (disk_condition != RaftDiskCondition::kRemovedFromGroup && MayHaveBecomeSoleVoter(local))
-    return true;
+  // The tombstone of a removed replica is better evidence than the map.
+  const bool is_removed = disk_condition == RaftDiskCondition::kRemovedFromGroup;
+  if (is_removed ? HasAnnouncedRemoval(local) : MayHaveBecomeSoleVoter(local)) return true;
   const auto has_lost_state = [this](NodeId node) {
-    return node == self_ ||
-           (HasResponse(node) && responses_.at(node).disk_condition != RaftDiskCondition::kIntact);
+    return node == self_ || HasReportedLoss(node);
   };
   return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {
-    return membership->HasVoter(self_) &&
+    // An initial voter would otherwise campaign with its outdated bootstrap membership.
+    return (membership->HasVoter(self_) || local.latest.HasVoter(self_)) &&
            2 * std::ranges::count_if(membership->voters, has_lost_state) >
                std::ssize(membership->voters);
   });
@@ -160,14 +184,15 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
 
 bool RaftRecovery::HasRestoredMajority(const RaftMemberships& local) const {
   if (has_restored_disk_ && MayHaveBecomeSoleVoter(local)) return true;
-  const auto is_restored = [this](NodeId node) {
-    const auto response = responses_.find(node);
-    if (response == responses_.end()) return node == self_ && has_restored_disk_;
-    return response->second.has_restored_disk;
+  const auto is_restored = [this](NodeId node) { return HasRestoredDisk(node); };
+  const auto has_lost_state = [this](NodeId node) {
+    return HasRestoredDisk(node) || HasReportedLoss(node);
   };
   return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {
-    return 2 * std::ranges::count_if(membership->voters, is_restored) >
-           std::ssize(membership->voters);
+    const std::vector<NodeId>& voters = membership->voters;
+    // The restored log may make this node a voter, although `membership` does not.
+    return (has_restored_disk_ || std::ranges::any_of(voters, is_restored)) &&
+           2 * std::ranges::count_if(voters, has_lost_state) > std::ssize(voters);
   });
 }
 

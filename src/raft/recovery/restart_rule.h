@@ -22,8 +22,10 @@ struct RaftPlacement {
   std::vector<NodeId> unverified_nodes;
   // The nodes that have announced a newer shard map, and that the present one does not list.
   std::vector<NodeId> unlisted_nodes;
-  // The shard map gives the group a single voter. Other assigned nodes are leaving.
+  // Level 0 only: the shard map gives the group a single voter. Other assigned nodes are leaving.
   bool has_sole_voter = false;
+  // Level 0 only: a leader of release 0.3.0 removes one of two voters without an announcement.
+  bool may_omit_announcements = false;
   // False if the control leader confirms the map before a sole voter starts, which then need not
   // await `unverified_nodes`.
   bool must_verify_map = true;
@@ -57,7 +59,8 @@ class RaftRecovery {
   // True if this replica is one of a majority that has lost state, also of a membership that no
   // peer knows, so that no peer need hold every committed entry.
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
-  // True if a majority of the voters has recognized a restore.
+  // True if a majority of the voters has lost state, and one of them or this node has recognized a
+  // restore.
   bool HasRestoredMajority(const RaftMemberships& local) const;
   // True if no assigned node has a log in which it votes, and this one has the most recent log.
   bool MustBootstrapGroup(const RaftMemberships& local, RaftPosition last) const;
@@ -72,10 +75,16 @@ class RaftRecovery {
  private:
   // The newest committed membership, and all later ones.
   std::vector<const RaftMembership*> GetCurrentMemberships(const RaftMemberships& local) const;
+  // `node` is this node, or is judged by its response.
+  bool HasRestoredDisk(NodeId node) const;
+  // True if the response of `peer` reports an empty, damaged, deleted or restored replica.
+  bool HasReportedLoss(NodeId peer) const;
   // False for an intact disk, and for the empty disk of a group that has never run.
   bool HasLostState(RaftDiskCondition disk_condition) const;
-  // The other voter of each current membership that consists of this node and a responding one,
-  // unless its response shows that this node has never led that membership.
+  // True if a current membership announces that this node is about to remove the only other voter.
+  bool HasAnnouncedRemoval(const RaftMemberships& local) const;
+  // Level 0 only: the other voter of each current membership that consists of this node and a
+  // responding one, unless its response shows that this node has never led that membership.
   std::vector<NodeId> ListRemovableVoters(const RaftMemberships& local) const;
   // True if this node may have removed the only other voter, which takes no acknowledgement of that
   // voter, and then committed entries alone.

@@ -309,7 +309,8 @@ bool RaftCoreCluster::DeliverNextSnapshot(uint32_t node) {
       receiver.unsynced_writes.clear();
       receiver.disk = {
           .state = {.write_serial = write->serial - 1, .log = RaftEntryLog(snapshot.position)},
-          .applied = snapshot};
+          .applied = snapshot,
+          .is_known_restored = receiver.disk.is_known_restored};
       receiver.disk.state.ApplyWrite(std::move(*write));
       receiver.core->CompleteWrite(receiver.disk.state.write_serial);
     }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "raft/membership_plan.h"
 #include "unit/raft/core_cluster.h"
 #include "unit/raft/seeds.h"
@@ -11,6 +13,7 @@ namespace {
 
 enum class GroupSize : uint8_t {
   kAny,
+  kSmall,  // 1 to 3 voters of 3 nodes. Any disks are emptied, or restored and recognized as such.
   kLarge,  // 4 to 6 voters of 7 nodes, with site power cuts after which one node stays down.
 };
 
@@ -18,7 +21,8 @@ class RandomSchedule {
  public:
   RandomSchedule(uint64_t seed, GroupSize size)
       : is_large_(size == GroupSize::kLarge),
-        node_count_(is_large_ ? 7 : 3 + (3 * (seed % 2))),
+        is_small_(size == GroupSize::kSmall),
+        node_count_(is_large_ ? 7 : 3 + (is_small_ ? 0 : 3 * (seed % 2))),
         cluster_(node_count_, SelectFirstVoterCount(seed), seed),
         fault_interval_(uint64_t{15} << cluster_.DrawBelow(4)) {
     target_.voters = cluster_.GetCore(1).membership().voters;
@@ -27,6 +31,12 @@ class RandomSchedule {
 
   RaftCoreCluster& cluster() { return cluster_; }
   uint64_t restore_count() const { return restore_count_; }
+
+  bool HasCountedLoss() {
+    return std::ranges::any_of(std::views::iota(1U, node_count_ + 1), [this](uint32_t node) {
+      return cluster_.IsRunning(node) && cluster_.GetCore(node).term() >= kRaftTermsPerDataLoss;
+    });
+  }
 
   bool DiscardRandomAttachment() {
     return cluster_.DiscardNextAttachment(1 + cluster_.DrawBelow(node_count_));
@@ -119,6 +129,7 @@ class RandomSchedule {
  private:
   uint32_t SelectFirstVoterCount(uint64_t seed) const {
     if (is_large_) return 4 + (seed % 3);
+    if (is_small_) return 1 + (seed % 3);
     return seed % 4 == 1 ? 5 : 3;
   }
 
@@ -211,6 +222,7 @@ class RandomSchedule {
 
   // A group survives one lost disk at a time, so the previous victim must have caught up.
   void RestoreDisk(uint32_t node) {
+    if (is_small_) return LoseDiskKnowingly(node);
     if (min_voter_count_ == 1) return;
     if (restored_node_ != 0 && restored_node_ != node &&
         !(cluster_.IsRunning(restored_node_) &&
@@ -226,6 +238,21 @@ class RandomSchedule {
         node, index < backups.size() ? backups[index] : RaftCoreCluster::MakeEmptyDisk());
   }
 
+  // Most losses end the group's progress, so they are rarer than other faults.
+  void LoseDiskKnowingly(uint32_t node) {
+    if (cluster_.DrawBelow(4) != 0) return;
+    ++restore_count_;
+    const std::vector<RaftCoreCluster::DiskImage>& backups = backups_[node];
+    const uint64_t index = cluster_.DrawBelow(2 * backups.size() + 1);
+    RaftCoreCluster::DiskImage disk =
+        index < backups.size() ? backups[index] : RaftCoreCluster::MakeEmptyDisk();
+    disk.is_known_restored = index < backups.size();
+    // The node's record of its disks prevents the bootstrap of a new group.
+    RaftDiskCondition& condition = disk.state.hard_state.disk_condition;
+    if (condition == RaftDiskCondition::kEmpty) condition = RaftDiskCondition::kDamaged;
+    cluster_.RestartWithDisk(node, std::move(disk));
+  }
+
   void RecreateIfRemoved(uint32_t node) {
     if (cluster_.FindLeader() == 0) return;
     const RaftCore& leader = cluster_.GetCore(cluster_.FindLeader());
@@ -236,7 +263,7 @@ class RandomSchedule {
   }
 
   void DrawTarget() {
-    const uint64_t mean_voter_count = is_large_ ? 5 : 3;
+    const uint64_t mean_voter_count = is_large_ ? 5 : 3 - (is_small_ ? 1 : 0);
     RaftMemberSets target;
     for (uint32_t node = 1; node <= node_count_; ++node) {
       const uint64_t choice = cluster_.DrawBelow(node_count_ + 1);
@@ -247,10 +274,11 @@ class RandomSchedule {
   }
 
   const bool is_large_;
+  const bool is_small_;
   const uint32_t node_count_;
   RaftCoreCluster cluster_;
   const uint64_t fault_interval_;
-  const size_t min_voter_count_ = is_large_ ? 4 : 1 + cluster_.DrawBelow(3);
+  const size_t min_voter_count_ = is_large_ ? 4 : 1 + cluster_.DrawBelow(is_small_ ? 1 : 3);
   const bool has_frequent_removals_ = cluster_.DrawBelow(2) == 0;
   RaftMemberSets target_;
   std::vector<RaftMessage> delayed_messages_;
@@ -303,6 +331,20 @@ TEST(RaftCoreRandomTest, StaysSafeWhileReplicasDiscardEntries) {
     ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
   }
   EXPECT_GT(discard_count, 0U);
+}
+
+// The group may wait for the operator or count a loss, and must otherwise keep all its entries.
+TEST(RaftCoreRandomTest, SmallGroupsLoseNoEntryUnnoticed) {
+  uint64_t restore_count = 0;
+  for (const uint64_t seed : ListRaftTestSeeds(400)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSchedule schedule(seed, GroupSize::kSmall);
+    for (int step = 0; step < 10000 && !HasFailure() && !schedule.HasCountedLoss(); ++step)
+      schedule.RunStep();
+    ASSERT_FALSE(HasFailure()) << schedule.DescribeNodes();
+    restore_count += schedule.restore_count();
+  }
+  EXPECT_GT(restore_count, 0U);
 }
 
 TEST(RaftCoreRandomTest, LargeGroupsStaySafeAndCommitWithoutOneNode) {

@@ -143,13 +143,41 @@ TEST_F(RaftRestartRuleTest, AsksLearnerThatTwoVotersMayHavePromoted) {
   cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2}), MakeNodeIds({4}));
   cluster_.ProcessOutput(1);
   cluster_.RunFor(1s);
-  cluster_.IsolateNode(2);
+  const RaftCoreCluster::DiskImage disk_before_promotion = cluster_.CopyDisk(2);
   ASSERT_TRUE(cluster_.ChangeVoters({1, 2, 4}));
   cluster_.CrashNode(4);
   cluster_.RestartWithDisk(1, backup);
+  // A leader of release 0.3.0 commits the promotion without node 2.
+  cluster_.RestartWithDisk(2, disk_before_promotion);
   cluster_.HealLinks();
   EXPECT_FALSE(WaitForLeader());
   EXPECT_EQ(cluster_.GetCore(1).GetStatus().awaited_nodes, MakeNodeIds({4}));
+}
+
+TEST_F(RaftRestartRuleTest, OneOfTwoVotersCommitsNoChangeWithoutTheOther) {
+  for (const auto& voters : {MakeNodeIds({1, 2, 4}), MakeNodeIds({1})}) {
+    ASSERT_TRUE(cluster_.ChangeMembers({MakeNodeIds({1, 2}), MakeNodeIds({4})}));
+    cluster_.RunFor(1s);
+    const uint64_t index = cluster_.GetCommittedIndex();
+    cluster_.IsolateNode(2);
+    EXPECT_FALSE(cluster_.ChangeMembers({.voters = voters}));
+    EXPECT_EQ(cluster_.GetCommittedIndex(), index);
+    cluster_.HealLinks();
+  }
+}
+
+TEST_F(RaftRestartRuleTest, EmptiedAndRestoredVoterCountLoss) {
+  RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  backup.is_known_restored = true;
+  cluster_.IsolateNode(3);
+  cluster_.ProposeCommand(1);
+  cluster_.RunFor(1s);
+  cluster_.AllowForks();
+  cluster_.RestartWithDisk(1, RaftCoreCluster::MakeEmptyDisk());
+  cluster_.RestartWithDisk(2, backup);
+  cluster_.HealLinks();
+  ASSERT_TRUE(WaitForLeader());
+  EXPECT_GE(cluster_.GetCore(cluster_.FindLeader()).term(), kRaftTermsPerDataLoss);
 }
 
 TEST_F(RaftRestartRuleTest, RemovedReplicasDoNotReviveOutdatedMembership) {
@@ -226,8 +254,9 @@ TEST(RaftRestartRuleSizeTest, SoleVoterRecoversWhileRemovedReplicaRejoins) {
 TEST(RaftRestartRuleSizeTest, RemovedReplicaDoesNotElectVoterThatMissedItsOwnRemoval) {
   RaftCoreCluster cluster(3, 2);
   cluster.RunFor(1s);
-  cluster.IsolateNode(2);
   ASSERT_TRUE(cluster.ChangeVoters({1}));
+  ASSERT_TRUE(cluster.GetCore(2).membership().HasVoter({2}));
+  cluster.IsolateNode(2);
   ASSERT_TRUE(cluster.ChangeVoters({3}));
   cluster.RecreateReplica(1);
   cluster.HealLinks();
@@ -250,6 +279,17 @@ class RaftRestartRuleMoveTest : public testing::Test {
     cluster_.RestartWithDisk(2, RaftCoreCluster::MakeEmptyDisk());
   }
 
+  // As a leader of release 0.3.0 does it.
+  void MoveWithoutAnnouncement() {
+    ASSERT_TRUE(cluster_.ChangeVoters({1, 2}));
+    ASSERT_TRUE(cluster_.GetCore(1).StartLeadershipTransfer({2}).ok());
+    cluster_.ProcessOutput(1);
+    cluster_.RunFor(1s);
+    cluster_.GetCore(2).ProposeMembership(MakeNodeIds({2}), {});
+    cluster_.ProcessOutput(2);
+    cluster_.RunFor(1s);
+  }
+
   bool WaitForCommit() {
     const uint64_t index = cluster_.GetCommittedIndex();
     return cluster_.RunUntil([&] { return cluster_.GetCommittedIndex() > index; });
@@ -261,9 +301,40 @@ class RaftRestartRuleMoveTest : public testing::Test {
 TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorDoesNotElectFormerVoter) {
   ASSERT_TRUE(cluster_.ChangeVoters({2}));
   const RaftCoreCluster::DiskImage original_disk = cluster_.CopyDisk(2);
-  for (const RaftPlacement& placement :
+  // The map may precede the move, list the former voter again, or list it as leaving after growth.
+  for (const auto& nodes : {MakeNodeIds({1}), MakeNodeIds({2, 1}), MakeNodeIds({2, 3, 1})}) {
+    RestartWithEmptyDisk({.assigned_nodes = nodes});
+    EXPECT_FALSE(WaitForCommit());
+    EXPECT_TRUE(cluster_.GetCore(2).GetStatus().has_lost_majority);
+  }
+  cluster_.RestartWithDisk(2, original_disk);
+  EXPECT_TRUE(WaitForCommit());
+}
+
+TEST_F(RaftRestartRuleMoveTest, RestoredSuccessorAwaitsVoterThatItHasPromotedSince) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  ASSERT_TRUE(cluster_.ChangeVoters({2, 3}));
+  cluster_.CrashNode(3);
+  for (const RaftPlacement& placement : {RaftPlacement{.assigned_nodes = MakeNodeIds({1, 2}),
+                                                       .unverified_nodes = MakeNodeIds({1}),
+                                                       .must_verify_map = false},
+                                         RaftPlacement{.assigned_nodes = MakeNodeIds({2, 3, 1})}}) {
+    cluster_.SetPlacement(2, placement);
+    cluster_.RestartWithDisk(2, backup);
+    EXPECT_FALSE(WaitForCommit());
+  }
+  cluster_.StartNode(3);
+  EXPECT_TRUE(WaitForCommit());
+}
+
+TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorOfUnannouncedMoveDoesNotElectFormerVoter) {
+  MoveWithoutAnnouncement();
+  const RaftCoreCluster::DiskImage original_disk = cluster_.CopyDisk(2);
+  for (RaftPlacement placement :
        {RaftPlacement{.assigned_nodes = MakeNodeIds({2, 1}), .has_sole_voter = true},
         RaftPlacement{.assigned_nodes = MakeNodeIds({2, 3})}}) {
+    placement.may_omit_announcements = true;
     RestartWithEmptyDisk(placement);
     EXPECT_FALSE(WaitForCommit());
     EXPECT_EQ(cluster_.FindLeader(), 0U);
@@ -274,10 +345,19 @@ TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorDoesNotElectFormerVoter) {
   EXPECT_EQ(cluster_.FindLeader(), 2U);
 }
 
+// The former voter's disk is the same as if it had failed before its removal.
+TEST_F(RaftRestartRuleMoveTest, AnUnannouncedMoveIsExpectedToElectFormerVoter) {
+  MoveWithoutAnnouncement();
+  cluster_.AllowForks();
+  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({1, 2}), .may_omit_announcements = true});
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 1; }));
+}
+
 TEST_F(RaftRestartRuleMoveTest, EmptiedSuccessorAwaitsNewerMapOfFormerVoter) {
-  ASSERT_TRUE(cluster_.ChangeVoters({2}));
+  MoveWithoutAnnouncement();
   RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({1, 2}),
                         .unverified_nodes = MakeNodeIds({1}),
+                        .may_omit_announcements = true,
                         .must_verify_map = false});
   EXPECT_FALSE(WaitForCommit());
   EXPECT_EQ(cluster_.FindLeader(), 0U);
@@ -288,7 +368,7 @@ TEST_F(RaftRestartRuleMoveTest, RestoredSuccessorCountsLoss) {
   backup.is_known_restored = true;
   ASSERT_TRUE(cluster_.ChangeVoters({2}));
   cluster_.AllowForks();
-  cluster_.SetPlacement(2, {.assigned_nodes = MakeNodeIds({2}), .has_sole_voter = true});
+  cluster_.SetPlacement(2, {.assigned_nodes = MakeNodeIds({1, 2})});
   cluster_.RestartWithDisk(2, backup);
   ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 1; }));
   EXPECT_GE(cluster_.GetCore(1).term(), kRaftTermsPerDataLoss);
@@ -299,7 +379,9 @@ TEST_F(RaftRestartRuleMoveTest, SuccessorThatIsEmptiedDuringItsPromotionRecovers
   cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2}), {});
   cluster_.ProcessOutput(1);
   cluster_.RunFor(5s);
-  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({2, 1}), .has_sole_voter = true});
+  RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({2, 1}),
+                        .has_sole_voter = true,
+                        .may_omit_announcements = true});
   EXPECT_TRUE(cluster_.ChangeVoters({2}));
 }
 
@@ -308,6 +390,7 @@ TEST_F(RaftRestartRuleMoveTest, EmptiedLeaderOfTwoAssignedVotersRecovers) {
   ASSERT_TRUE(cluster_.ChangeVoters({1, 2}));
   RestartWithEmptyDisk({.assigned_nodes = MakeNodeIds({1, 2}),
                         .unverified_nodes = MakeNodeIds({3}),
+                        .may_omit_announcements = true,
                         .must_verify_map = false});
   EXPECT_TRUE(WaitForCommit());
 }
