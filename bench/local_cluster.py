@@ -6,6 +6,7 @@ import os
 import subprocess
 import tempfile
 import time
+import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -98,6 +99,26 @@ class LocalCluster:
             "gc_seconds": round(fsck_start_time - start_time, 2),
             "fsck_seconds": round(time.monotonic() - fsck_start_time, 2),
         }
+
+
+@contextlib.contextmanager
+def start_distant_hosts(
+    cluster: LocalCluster, host_count: int, round_trip_ms: float
+) -> Iterator[None]:
+    """Starts the hosts of `cluster` behind a relay that adds `round_trip_ms`. It needs root."""
+    addresses = tomllib.loads((cluster.directory / "admin.toml").read_text())["nodes"]
+    command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    command += [str(BUILD_DIRECTORY / "delay_relay"), f"--round-trip-ms={round_trip_ms}"]
+    command += [f"--namespace=/proc/{os.getpid()}/ns/net", *addresses]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as relay:
+        try:
+            if not relay.stdout or not relay.stdout.readline():
+                raise subprocess.CalledProcessError(relay.wait(), command)
+            start_command = (HIVEFS, "cluster", "up", cluster.directory, f"--hosts={host_count}")
+            run_command("nsenter", f"--target={relay.pid}", "--net", *start_command)
+            yield
+        finally:
+            relay.kill()
 
 
 @contextlib.contextmanager

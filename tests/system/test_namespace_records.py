@@ -10,11 +10,6 @@ from harness.files import write_file
 COLLIDING_NAMES = ("jnlmcfklomdammml", "dbggdfgljelmcinc")
 
 
-def list_owned_paths(cluster):
-    hosts = cluster.query_admin("host", "list", "--max-paths=1000")["hosts"]
-    return [path for host in hosts for path in host["owned_paths"]]
-
-
 def test_rename_to_a_colliding_name_fails_in_an_owned_directory(cluster, mounts):
     directory = mounts[0] / "directory"
     directory.mkdir()
@@ -30,11 +25,11 @@ def test_host_that_dies_while_pruning_a_shared_directory_blocks_nothing(cluster,
     (mounts[1] / "cache").mkdir()
     for index in range(200):
         (mounts[1] / f"cache/{index}").touch()
-    wait_until(lambda: not list_owned_paths(cluster))
+    wait_until(lambda: not cluster.list_owned_paths())
     names = os.listdir(mounts[0] / "cache")
     for name in names[:100]:
         (mounts[0] / "cache" / name).unlink()
     cluster.kill("host-0")
-    assert list_owned_paths(cluster) == []
+    assert cluster.list_owned_paths() == []
     for name in ("new", names[100]):
         write_file(mounts[1] / "cache" / name, b"content")

@@ -93,6 +93,10 @@ class Cluster:
         """Returns the parsed --json output of an administration command."""
         return json.loads(self.run_admin(*arguments, "--json", **options).stdout)
 
+    def list_owned_paths(self):
+        hosts = self.query_admin("host", "list", "--max-paths=1000")["hosts"]
+        return [path for host in hosts for path in host["owned_paths"]]
+
     def get_status(self):
         return self.query_admin("status", check=False)
 
