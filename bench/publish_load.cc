@@ -96,7 +96,9 @@ class LibraryPublisher final : public Publisher {
   Task<Result<InodeId>> WalkToDirectory() {
     const InodeId directory =
         HIVEFS_CO_TRY(co_await filesystem_.Lookup(kRootInode, options_.directory)).target.inode;
-    HIVEFS_CO_TRY(co_await filesystem_.GetAttributes(directory));
+    if (!filesystem_.FindLeasedPermissions(directory)) {
+      HIVEFS_CO_TRY(co_await filesystem_.GetAttributes(directory));
+    }
     co_return directory;
   }
 

@@ -89,6 +89,9 @@ class Filesystem {
 
   // Attributes.
   Task<Result<AttributeReply>> GetAttributes(InodeId inode);
+  // Returns the attributes of a directory of which the host has leased only the permissions. Its
+  // times and link count may be outdated, and the kernel must not cache them.
+  std::optional<AttributeReply> FindLeasedPermissions(InodeId directory);
   Task<Result<Inode>> GetInodeState(InodeId inode);  // With its xattrs.
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
   Task<Result<std::string>> ReadSymlink(InodeId inode);

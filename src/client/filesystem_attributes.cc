@@ -12,6 +12,15 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode) {
   co_return reader.MakeAttributeReply(*target);
 }
 
+std::optional<AttributeReply> Filesystem::FindLeasedPermissions(InodeId directory) {
+  const HostInodePointer inode = host_->context.inodes.Find(directory);
+  if (!inode || !host_->context.leases.CheckInterest(inode->permission_interest) ||
+      host_->reader.FindCurrentInode(directory)) {
+    return std::nullopt;
+  }
+  return host_->reader.MakeAttributeReply(*inode);
+}
+
 Task<Result<Inode>> Filesystem::GetInodeState(InodeId inode) {
   co_return HIVEFS_CO_TRY(co_await BeginOperation().reader.GetInode(inode))->state;
 }

@@ -105,16 +105,19 @@ std::optional<uint64_t> FindWriteOffset(const SystemCall& call) {
   }
 }
 
+bool HasKernelFrame(pid_t thread_id, std::initializer_list<const char*> function_names) {
+  const Result<std::string> stack = ReadFileContents(fmt::format("/proc/{}/stack", thread_id));
+  return stack.ok() && std::ranges::any_of(function_names, [&stack](const char* name) {
+           return stack->find(name) != std::string::npos;
+         });
+}
+
 // /proc/TID/syscall still shows a completed call while the thread runs the task work of io_uring on
 // its way back to user space. Only the kernel stack tells the two states apart. On a kernel whose
 // functions have other names, the result is false.
 bool IsExecutingWriteOrTruncation(pid_t thread_id) {
-  constexpr std::array kFunctionNames{"sys_write", "sys_pwrite", "do_writev", "do_pwritev",
-                                      "sys_ftruncate"};
-  const Result<std::string> stack = ReadFileContents(fmt::format("/proc/{}/stack", thread_id));
-  return stack.ok() && std::ranges::any_of(kFunctionNames, [&stack](const char* name) {
-           return stack->find(name) != std::string::npos;
-         });
+  return HasKernelFrame(thread_id,
+                        {"sys_write", "sys_pwrite", "do_writev", "do_pwritev", "sys_ftruncate"});
 }
 
 // Returns the entries that may have started `call`. Those of earlier calls can be among them.
@@ -278,6 +281,14 @@ CallKind ReadCallKind(pid_t thread_id) {
     default:
       return IsWriteWithoutFlags(call->number) ? CallKind::kWrite : CallKind::kOther;
   }
+}
+
+// The system call does not tell, because overlayfs reads a directory's times inside an open. The
+// stack is that of the request only once the thread has slept, which ReadSystemCall waits for.
+bool IsInPermissionCheck(pid_t thread_id) {
+  constexpr int kMaxAttemptCount = 3;
+  return ReadSystemCall(thread_id, kMaxAttemptCount) &&
+         HasKernelFrame(thread_id, {" fuse_permission+"});
 }
 
 AppendFlag ReadAppendFlag(pid_t thread_id) {

@@ -18,6 +18,7 @@ uint64_t ReadOpenFlags(pid_t thread_id);
 std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // For a thread that awaits a reply.
 CallKind ReadCallKind(pid_t thread_id);
+bool IsInPermissionCheck(pid_t thread_id);
 // For a lookup of `name`. An earlier component with the call's new name gets kCreation too.
 LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);

@@ -114,6 +114,9 @@ class CallerInspector {
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
+  // True if the thread's GETATTR is certainly for a permission check, which reads only the mode and
+  // the owners.
+  virtual Future<bool> IsCheckingPermission(pid_t /*thread_id*/) { return MakeReadyFuture(false); }
   // For a lookup of `name` that has found a moved directory, which the kernel has under one of
   // `kernel_names`. The result is not kCreation if the thread has a mount on or below it, because
   // a walk through a temporary node would miss that mount.

@@ -68,6 +68,10 @@ Future<CallKind> LinuxCallerInspector::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }
 
+Future<bool> LinuxCallerInspector::IsCheckingPermission(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return IsInPermissionCheck(thread_id); });
+}
+
 Future<LookupPurpose> LinuxCallerInspector::GetLookupPurpose(
     pid_t thread_id, const std::string& name, const std::set<std::string>& kernel_names) {
   return threads_.Submit([=, this] {

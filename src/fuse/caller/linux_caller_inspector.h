@@ -26,6 +26,7 @@ class LinuxCallerInspector final : public CallerInspector {
   Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t thread_id, uint32_t uid) override;
   Future<PositionHint> GetPositionUse(DirectCall call) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<bool> IsCheckingPermission(pid_t thread_id) override;
   Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
                                          const std::set<std::string>& kernel_names) override;
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;

@@ -8,6 +8,8 @@ namespace hivefs {
 
 // A request that waits this long for a kernel lock gets ESTALE, since its caller may be the holder.
 inline constexpr Duration kKernelWaitTimeout = 10s;
+// The query of a caller in execve can wait for the reply to that caller.
+inline constexpr Duration kCallerQueryTimeout = 100ms;
 inline constexpr KernelNodeId kRootNode{kRootInode.value};
 
 using EntryKey = KernelGrants::EntryKey;

@@ -61,8 +61,7 @@ Task<Result<AttributeReply>> NameReply::GetAttributes() {
   names_.create_retries.RecordPermissionCheck(request_.thread, inode);
   co_await names_.permissions.ReadMarker(node, kMarkerTimeout);
   HIVEFS_CO_TRY(co_await names_.walks.RemoveOutdatedNames(request_));
-  AttributeReply reply =
-      HIVEFS_CO_TRY(co_await names_.walks.TrackHiveCall(names_.filesystem.GetAttributes(inode)));
+  AttributeReply reply = HIVEFS_CO_TRY(co_await names_.walks.TrackHiveCall(ReadAttributes(inode)));
   // A walk checks a directory's permissions before it follows "..".
   if (S_ISDIR(reply.attributes.mode) && names_.moves.MayBeMisplaced(node)) {
     co_await names_.moves.FollowMove(node, request_.thread);
@@ -75,6 +74,17 @@ Task<Result<AttributeReply>> NameReply::GetAttributes() {
   }
   names_.permissions.DropOutdatedAcls(node);
   co_return reply;
+}
+
+// While several hosts change a directory, only the hive has its times, which a stat needs.
+Task<Result<AttributeReply>> NameReply::ReadAttributes(InodeId inode) {
+  if (names_.filesystem.FindLeasedPermissions(inode)) {
+    const std::optional<bool> is_check = co_await AwaitFor(
+        kCallerQueryTimeout, names_.kernel.inspector().IsCheckingPermission(request_.thread));
+    const std::optional<AttributeReply> leased = names_.filesystem.FindLeasedPermissions(inode);
+    if (leased && is_check.value_or(false)) co_return *leased;
+  }
+  co_return co_await names_.filesystem.GetAttributes(inode);
 }
 
 Task<Status> NameReply::RemoveEntry(std::string name, InterruptFlag interrupt,

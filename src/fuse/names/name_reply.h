@@ -36,6 +36,7 @@ class NameReply {
   void PrepareOwnEntry(KernelNodeId node, Attributes& attributes);
 
  private:
+  Task<Result<AttributeReply>> ReadAttributes(InodeId inode);
   // Moves the kernel's entry of the directory `entry` to `key`, unless the reply will do that.
   Task<> PrepareMove(EntryKey key, const EntryReply& entry);
   // The kernel has changed the parent of `key`, and the directory that `key` may name.

@@ -15,8 +15,6 @@ constexpr Duration kLockHolderDelay = 25ms;
 // A call that the kernel may not repeat is refused only once the shorter timeouts have ended.
 constexpr Duration kUncertainRefusalDelay = KernelGrants::kContendedNameTimeout + 100ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
-// The query of a caller in execve can wait for the reply to that caller.
-constexpr Duration kCallKindTimeout = 100ms;
 // Shorter calls do not restart kKernelWaitTimeout, which would never end on a busy mount.
 constexpr Duration kStalledHiveCallAge = 1s;
 
@@ -123,7 +121,7 @@ Task<Status> PathWalkGuard::WaitUntilUnusable(RequestHeader request, NameVersion
         now >= refusal_time && !is_unlocked && !IsUnlocked(request.node, request.thread);
     if (may_hold_lock && !call_kind) {
       const auto hint =
-          co_await AwaitFor(kCallKindTimeout, kernel_.inspector().GetCallKind(request.thread));
+          co_await AwaitFor(kCallerQueryTimeout, kernel_.inspector().GetCallKind(request.thread));
       call_kind = hint.value_or(CallKind::kUnknown);
       continue;
     }

@@ -117,6 +117,8 @@ Task<Status> RequestAbsentXattr(const Process& process, Inode& inode, std::strin
 }
 
 Task<Status> CheckPermission(const Process& process, Inode& inode, uint32_t access) {
+  inode.kernel.permission_check_ids.insert(process.id);
+  const absl::Cleanup end_check = [&] { inode.kernel.permission_check_ids.erase(process.id); };
   if (!NeedsRefresh(inode, kPermissionAttributes)) {
     const Status status = co_await CheckCachedPermission(process, inode, access);
     if (status.ToErrno() != EACCES) co_return status;

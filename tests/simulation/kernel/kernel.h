@@ -169,6 +169,7 @@ struct Kernel {
   std::set<pid_t> ftruncate_ids;         // Of the visible threads in that call.
   std::set<pid_t> truncating_open_ids;   // Of the threads in an open with O_TRUNC.
   std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
+  std::set<pid_t> permission_check_ids;  // Of the threads in a permission check.
   // Of the threads in mkdir, symlink or link.
   std::map<pid_t, std::string> created_names;
 

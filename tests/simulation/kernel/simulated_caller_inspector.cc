@@ -42,6 +42,12 @@ Future<CallKind> SimulatedCallerInspector::GetCallKind(pid_t thread_id) {
   });
 }
 
+Future<bool> SimulatedCallerInspector::IsCheckingPermission(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<bool> {
+    co_return kernel_.permission_check_ids.contains(thread_id);
+  });
+}
+
 Future<LookupPurpose> SimulatedCallerInspector::GetLookupPurpose(
     pid_t thread_id, const std::string& name, const std::set<std::string>& /*kernel_names*/) {
   return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {

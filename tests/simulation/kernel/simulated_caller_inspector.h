@@ -16,6 +16,7 @@ class SimulatedCallerInspector final : public CallerInspector {
   Future<bool> HasExplicitOffset(OffsetRequest request) override;
   Future<bool> IsInTruncatingOpen(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<bool> IsCheckingPermission(pid_t thread_id) override;
   Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
                                          const std::set<std::string>& kernel_names) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
