@@ -53,6 +53,25 @@ Task<> MeasureRoundTrip(ChunkShardContext& shard, Duration& round_trip_time) {
   }
 }
 
+// Returns for each hash whether every holder has read an intact copy. Holders read only the chunks
+// that all of them have, because each pass repeats this request while one holder lags.
+Task<std::vector<bool>> VerifyOnAllHolders(ChunkShardContext& shard,
+                                           std::vector<ChunkHash> hashes) {
+  std::vector<bool> is_confirmed = co_await shard.ConfirmHolderCopies(
+      hashes, /*needs_all_holders=*/true, /*verifies_copies=*/false);
+  std::vector<ChunkHash> held_hashes;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (is_confirmed[index]) held_hashes.push_back(hashes[index]);
+  }
+  if (held_hashes.empty()) co_return is_confirmed;
+  const std::vector<bool> is_intact =
+      co_await shard.ConfirmHolderCopies(std::move(held_hashes), /*needs_all_holders=*/true);
+  for (size_t index = 0, held_index = 0; index < hashes.size(); ++index) {
+    if (is_confirmed[index]) is_confirmed[index] = is_intact[held_index++];
+  }
+  co_return is_confirmed;
+}
+
 }  // namespace
 
 ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
@@ -125,7 +144,8 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
                          !shard_.copies.NeedsRepair(hash);
     reply.is_held.push_back(is_held ? 1 : 0);
   }
-  co_await FlushRepairs();
+  // A flush delays the whole node, and a reply that confirms nothing needs none.
+  if (reply.holds_all_chunks || std::ranges::count(reply.is_held, 1) > 0) co_await FlushRepairs();
   co_return reply;
 }
 
@@ -372,7 +392,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
     const std::vector<ChunkHash> hashes = GetRowHashes(rows);
     if (hashes.empty()) break;
     cursor = hashes.back();
-    const std::vector<bool> is_confirmed = co_await shard_.ConfirmHolderCopies(hashes, true);
+    const std::vector<bool> is_confirmed = co_await VerifyOnAllHolders(shard_, hashes);
     const auto confirmed_count = std::ranges::count(is_confirmed, true);
     is_waiting_for_peer_ |= confirmed_count < std::ssize(hashes);
     if (confirmed_count == 0 || !is_surplus()) break;
