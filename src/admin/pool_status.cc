@@ -47,9 +47,9 @@ void ComputeTotals(PoolStatus& status) {
     totals.distinct_bytes += statistics->distinct_bytes;
     totals.condemned_bytes += statistics->condemned_bytes;
   }
-  std::map<NodeId, StorageSpace> node_spaces;
+  std::map<NodeId, ChunkSpace> node_spaces;
   for (const auto& [node, report] : status.reports) {
-    node_spaces[node] = {report.chunks.capacity_bytes, report.chunks.available_bytes};
+    node_spaces[node] = GetChunkSpace(report.chunks);
     totals.stored_bytes += report.chunks.stored_bytes;
     totals.container_bytes += report.chunks.container_bytes;
     totals.raw_space.capacity_bytes += report.chunks.capacity_bytes;

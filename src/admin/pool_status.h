@@ -8,9 +8,9 @@
 #include "admin/hosts.h"
 #include "admin/missing_copies.h"
 #include "control/node_requests.h"
+#include "node_status/pool_space.h"
 #include "protocol/control.h"
 #include "protocol/metadata_admin.h"
-#include "protocol/pool_space.h"
 
 namespace hivefs {
 
@@ -29,6 +29,8 @@ struct PoolWarning {
   std::string message;
   std::string action;
 };
+
+using PoolWarnings = std::vector<PoolWarning>;
 
 // Sums over the nodes that answered.
 struct PoolTotals {

@@ -30,9 +30,9 @@ bool IsDiskFailure(const Status& status) {
 class ChunkStoreImpl final : public ChunkStore {
  public:
   ChunkStoreImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
-                 ChunkStoreOptions options)
+                 NodeStatusCache& node_statuses, ChunkStoreOptions options)
       : store_(store),
-        node_(environment, router, std::move(options)),
+        node_(environment, router, node_statuses, std::move(options)),
         compactor_(node_, store, registry_, verifier_) {}
 
   Task<Status> Start(KeyValueStore& store) {
@@ -252,14 +252,15 @@ class ChunkStoreImpl final : public ChunkStore {
 Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Environment& environment,
                                                            KeyValueStore& store,
                                                            ShardRouter& router,
+                                                           NodeStatusCache& node_statuses,
                                                            ChunkStoreOptions options) {
   if (options.directories.empty() || options.repair_bytes_per_second == 0 ||
       options.compaction_bytes_per_second == 0 || options.scrub_period <= 0s) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the chunk store needs a directory, and positive rates and scrub_period");
   }
-  auto chunk_store =
-      std::make_unique<ChunkStoreImpl>(environment, store, router, std::move(options));
+  auto chunk_store = std::make_unique<ChunkStoreImpl>(environment, store, router, node_statuses,
+                                                      std::move(options));
   HIVEFS_CO_TRY(co_await chunk_store->Start(store));
   co_return std::move(chunk_store);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "node_status/node_status_cache.h"
 #include "protocol/chunk_admin.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
@@ -35,6 +36,7 @@ class ChunkStore {
   // the result.
   static Task<Result<std::unique_ptr<ChunkStore>>> Open(Environment& environment,
                                                         KeyValueStore& store, ShardRouter& router,
+                                                        NodeStatusCache& node_statuses,
                                                         ChunkStoreOptions options);
   virtual ~ChunkStore() = default;
 

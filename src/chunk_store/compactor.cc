@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <cmath>
 
 #include "chunk_store/chunk_shard.h"
 #include "chunk_store/container_recovery.h"
@@ -12,7 +13,7 @@ namespace {
 
 constexpr double kMaxLiveFraction = 0.5;
 constexpr double kUrgentMaxLiveFraction = 0.8;
-constexpr double kFullMaxLiveFraction = 0.9;
+constexpr double kNearlyFullMaxLiveFraction = 0.9;
 // More than the padding of a few groups.
 constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
 constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
@@ -20,6 +21,16 @@ constexpr size_t kMoveWindowCount = 512;
 constexpr Duration kCompactionRetryInterval = 30s;
 // A restart reads one header for each group written since the last flush.
 constexpr uint64_t kMaxUnflushedGroupCount = 32768;
+
+// Containers mix shards, so a shard that moves away, like scattered deletions, leaves a little
+// garbage in each. The limit therefore rises as the available space falls to 0.
+double SelectMaxLiveFraction(const ChunkSpace& space, bool is_urgent) {
+  if (!IsNearlyFull(space)) return is_urgent ? kUrgentMaxLiveFraction : kMaxLiveFraction;
+  const double available_percent =
+      100 * static_cast<double>(space.available_bytes) / static_cast<double>(space.capacity_bytes);
+  return std::lerp(kMaxCompactedLiveFraction, kNearlyFullMaxLiveFraction,
+                   available_percent / kLowSpacePercent);
+}
 
 // Returns the readable ones of the shard's chunks that are still in `container`.
 Task<std::vector<LocatedChunk>> ReadLiveCopies(ChunkShard& shard, ContainerId container,
@@ -127,9 +138,8 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   if (is_urgent) retry_times_.clear();
   const ChunkSpace space = node_.containers.GetSpace();
-  double max_live_fraction = is_urgent ? kUrgentMaxLiveFraction : kMaxLiveFraction;
-  const bool is_nearly_full = space.available_bytes < space.capacity_bytes / 10;
-  if (is_nearly_full) max_live_fraction = kFullMaxLiveFraction;
+  const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
+  const bool is_nearly_full = IsNearlyFull(space);
 
   if (is_urgent || is_nearly_full) {
     for (const ContainerSummary& container : node_.containers.ListContainers()) {

@@ -6,6 +6,7 @@
 
 #include "async/wait.h"
 #include "base/checksum.h"
+#include "node_status/node_space.h"
 
 namespace hivefs {
 namespace {
@@ -23,14 +24,6 @@ constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
 // Containers leave this much free, because the Raft log and the key-value store may share the disk.
 uint64_t GetReservedBytes(const DiskSpace& space) {
   return std::min(space.total_bytes / 8, 256 * kMiB);
-}
-
-uint64_t GetCompactionReserve(uint64_t capacity) {
-  return std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));
-}
-
-uint64_t GetJournalReserve(uint64_t capacity) {
-  return std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
 }
 
 FirstDiskLevel GetFirstDiskLevel(const std::optional<DiskSpace>& space, uint64_t workspace_bytes) {

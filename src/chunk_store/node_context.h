@@ -40,8 +40,11 @@ class BackgroundRateLimiter {
 class ChunkNodeContext {
  public:
   ChunkNodeContext(Environment& node_environment, ShardRouter& node_router,
-                   ChunkStoreOptions node_options)
-      : environment(node_environment), router(node_router), options(std::move(node_options)) {}
+                   NodeStatusCache& statuses, ChunkStoreOptions node_options)
+      : environment(node_environment),
+        router(node_router),
+        node_statuses(statuses),
+        options(std::move(node_options)) {}
 
   void AddToCounter(uint64_t ChunkStoreCounters::* counter, uint64_t amount) {
     const MutexLock lock(counters_mutex_);
@@ -54,6 +57,7 @@ class ChunkNodeContext {
 
   Environment& environment;
   ShardRouter& router;
+  NodeStatusCache& node_statuses;
   const ChunkStoreOptions options;
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
   RunDirectory runs{environment.GetDisk(), options.index_directory};
@@ -63,7 +67,7 @@ class ChunkNodeContext {
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 4};
-  SpaceMonitor space{router, options.node, containers};
+  SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
   // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.

@@ -5,10 +5,45 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kMaxReportWait = 300ms;  // For an upload.
-constexpr Duration kSpaceRequestTimeout = 2s;
+// A report that takes longer is late.
+constexpr Duration kMaxReportWait = 300ms;
 constexpr Duration kAvailableReportLifetime = 1s;
 constexpr Duration kFullReportLifetime = 100ms;
+// Other leaders may have used all the space of an older report.
+constexpr Duration kMaxLateReportAge = 30s;
+
+SpaceLevel GetNodeLevel(const NodeStatus& status) {
+  return status.state == NodeState::kReachable ? GetSpaceLevel(*status.space)
+                                               : SpaceLevel::kAvailable;
+}
+
+bool IsExpired(const NodeStatus& status) {
+  return status.GetAge() >= (GetNodeLevel(status) == SpaceLevel::kAvailable
+                                 ? kAvailableReportLifetime
+                                 : kFullReportLifetime);
+}
+
+bool NeedsReport(const ShardMap& map, const NodeStatus& status) {
+  if (status.state != NodeState::kReachable) return status.state == NodeState::kUnknown;
+  if (GetNodeLevel(status) == SpaceLevel::kAvailable)
+    return status.charged_bytes > status.space->available_bytes / map.nodes.size();
+  return IsExpired(status) ||
+         status.charged_bytes > status.space->uploadable_bytes / map.nodes.size();
+}
+
+// True if an upload could fill the disks of `node`, whose report is late.
+bool ExceedsReserve(const ShardMap& map, NodeId node, const NodeStatus& status) {
+  const NodeInfo* info = map.FindNode(node);
+  // Entries reach a slow or stopping node without chunk bytes, and its repairs check its space.
+  if (info == nullptr || info->is_slow || info->is_stopping) return false;
+  if (GetNodeLevel(status) == SpaceLevel::kExhausted) return false;  // The upload is refused.
+  const uint64_t capacity_bytes =
+      status.space ? status.space->capacity_bytes : info->capacity_bytes.value_or(0);
+  const uint64_t free_bytes = status.GetAge() <= kMaxLateReportAge
+                                  ? status.space->uploadable_bytes
+                                  : GetJournalReserve(capacity_bytes);
+  return status.charged_bytes > free_bytes / map.nodes.size();
+}
 
 }  // namespace
 
@@ -16,71 +51,28 @@ Task<SpaceLevel> SpaceMonitor::CheckSpace(ShardId shard, uint64_t upload_bytes) 
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   SpaceLevel level = SpaceLevel::kAvailable;
   for (const NodeId node : map->FindShard(shard)->nodes) {
-    const SpaceLevel node_level = co_await CheckNode(node, upload_bytes);
-    level = std::max(level, node_level);
+    NodeStatus status = statuses_.ChargeBytes(node, upload_bytes);
+    if (NeedsReport(*map, status)) {
+      status = co_await WaitForReport(node, status, upload_bytes > 0);
+    } else if (IsExpired(status)) {
+      statuses_.StartRefresh(node);
+    }
+    level = std::max(level, GetNodeLevel(status));
   }
   co_return level;
 }
 
-Future<SpaceLevel> SpaceMonitor::CheckNode(NodeId node, uint64_t upload_bytes) {
-  const MutexLock lock(mutex_);
-  NodeSpace& space = nodes_[node];
-  space.budget_bytes -= static_cast<int64_t>(upload_bytes);
-  const bool is_expired = GetTime() >= space.expiry_time;
-  if ((is_expired || space.budget_bytes < 0) && !std::exchange(space.is_refreshing, true)) {
-    std::ignore = scope_.Submit([this, node] { return RefreshNode(node); });
+Task<NodeStatus> SpaceMonitor::WaitForReport(NodeId node, NodeStatus status, bool is_upload) {
+  const TimePoint update_time = status.update_time;
+  for (TimePoint deadline = status.request_time.value_or(GetTime()) + kMaxReportWait;;
+       deadline = GetTime() + kMaxReportWait) {
+    if (GetTime() < deadline) co_await AwaitUntil(deadline, statuses_.RefreshStatus(node));
+    status = statuses_.GetStatus(node);
+    if (!status.request_time || status.update_time != update_time || !is_upload ||
+        !ExceedsReserve(*router_.GetShardMap(), node, status)) {
+      co_return status;
+    }
   }
-  const bool needs_report =
-      space.budget_bytes < 0 || (is_expired && space.level != SpaceLevel::kAvailable);
-  if (needs_report && !space.is_report_late) return space.waiters.emplace_back().GetFuture();
-  return MakeReadyFuture(space.level);
-}
-
-Task<> SpaceMonitor::RefreshNode(NodeId node) {
-  TaskScope timer_scope;
-  timer_scope.Spawn(MarkReportLateAfterDelay(node));
-  const ChunkSpace report =
-      (co_await FetchSpace(node)).value_or(ChunkSpace{.available_bytes = INT64_MAX});
-  // Every node may lead shards that store bytes on `node`.
-  const uint64_t leader_count = router_.GetShardMap()->nodes.size();
-  const MutexLock lock(mutex_);
-  NodeSpace& space = nodes_[node];
-  if (report.available_bytes > 0) {
-    space.level = SpaceLevel::kAvailable;
-    space.budget_bytes = static_cast<int64_t>(report.available_bytes / leader_count);
-    space.expiry_time = GetTime() + kAvailableReportLifetime;
-  } else {
-    space.level = report.uploadable_bytes > 0 ? SpaceLevel::kReserveOnly : SpaceLevel::kExhausted;
-    space.budget_bytes = static_cast<int64_t>(report.uploadable_bytes / leader_count);
-    space.expiry_time = GetTime() + kFullReportLifetime;
-  }
-  space.is_refreshing = false;
-  space.is_report_late = false;
-  space.ResumeWaiters();
-}
-
-Task<> SpaceMonitor::MarkReportLateAfterDelay(NodeId node) {
-  co_await SleepFor(kMaxReportWait);
-  const MutexLock lock(mutex_);
-  NodeSpace& space = nodes_[node];
-  space.is_report_late = true;
-  space.ResumeWaiters();
-}
-
-void SpaceMonitor::NodeSpace::ResumeWaiters() {
-  for (const Promise<SpaceLevel>& waiter : std::exchange(waiters, {})) waiter.SetValue(level);
-}
-
-Task<std::optional<ChunkSpace>> SpaceMonitor::FetchSpace(NodeId node) {
-  if (node == local_node_) co_return containers_.GetSpace();
-  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
-  const NodeInfo* info = map->FindNode(node);
-  if (info == nullptr) co_return std::nullopt;
-  const std::optional<Result<ChunkSpace>> reply = co_await AwaitFor(
-      kSpaceRequestTimeout,
-      router_.GetEndpoint().Call(info->address, ShardId{}, GetChunkSpaceRequest{}));
-  if (!reply || !reply->ok()) co_return std::nullopt;
-  co_return **reply;
 }
 
 }  // namespace hivefs

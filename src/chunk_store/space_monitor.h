@@ -1,56 +1,28 @@
 #pragma once
 
-#include <map>
-
-#include "async/task_scope.h"
-#include "base/mutex.h"
-#include "chunk_store/container_table.h"
-#include "rpc/shard_router.h"
+#include "node_status/node_status_cache.h"
 
 namespace hivefs {
 
-enum class SpaceLevel : uint8_t {
-  kAvailable,
-  kReserveOnly,  // Writers get ENOSPC, and journaled data is still accepted.
-  kExhausted,
-};
-
-// Tracks the free space of this node and its peers, so that a leader refuses an upload that its
-// followers could not store: such an entry would block the log, and with it deletion. It asks only
-// on demand, and more often as a node fills. While a report is late, the
-// previous one holds. A node whose request fails or times out does not limit uploads.
+// Lets a leader refuse an upload that its followers could not store: such an entry would block the
+// log, and with it deletion. Every node may lead shards that store bytes on a given node, so each
+// gets an equal share of the space that the node last reported, and asks again once it has used it.
+// While that report is late, uploads continue into the share of the node's reserve, and then wait.
+// An unreachable node receives no bytes, and limits nothing.
 class SpaceMonitor {
  public:
-  SpaceMonitor(ShardRouter& router, NodeId local_node, const ContainerTable& containers)
-      : router_(router), local_node_(local_node), containers_(containers) {}
+  SpaceMonitor(ShardRouter& router, NodeStatusCache& statuses)
+      : router_(router), statuses_(statuses) {}
 
   // Returns the worst level among the nodes of `shard`, which are about to store `upload_bytes`.
   // Callable from any loop.
   Task<SpaceLevel> CheckSpace(ShardId shard, uint64_t upload_bytes);
 
  private:
-  struct NodeSpace {
-    SpaceLevel level = SpaceLevel::kAvailable;
-    int64_t budget_bytes = -1;  // What this node may upload before it must ask again.
-    TimePoint expiry_time;
-    bool is_refreshing = false;
-    bool is_report_late = false;  // Uploads use `level` instead of waiting for the report.
-    std::vector<Promise<SpaceLevel>> waiters;
-
-    void ResumeWaiters();
-  };
-
-  Future<SpaceLevel> CheckNode(NodeId node, uint64_t upload_bytes);
-  Task<> RefreshNode(NodeId node);
-  Task<> MarkReportLateAfterDelay(NodeId node);
-  Task<std::optional<ChunkSpace>> FetchSpace(NodeId node);
+  Task<NodeStatus> WaitForReport(NodeId node, NodeStatus status, bool is_upload);
 
   ShardRouter& router_;
-  const NodeId local_node_;
-  const ContainerTable& containers_;
-  Mutex mutex_;
-  std::map<NodeId, NodeSpace> nodes_ ABSL_GUARDED_BY(mutex_);
-  TaskScope scope_;
+  NodeStatusCache& statuses_;
 };
 
 }  // namespace hivefs

@@ -16,7 +16,7 @@
 #include "cluster/daemon_process.h"
 #include "cluster/process_control.h"
 #include "config/paths.h"
-#include "control/placement.h"
+#include "control/pool_layout.h"
 #include "fuse/caller/mount_requirements.h"
 #include "protocol/control.h"
 

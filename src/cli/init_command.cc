@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/options.h"
 #include "config/paths.h"
-#include "control/placement.h"
+#include "control/pool_layout.h"
 
 namespace hivefs {
 namespace {

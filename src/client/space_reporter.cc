@@ -1,7 +1,6 @@
 #include "client/space_reporter.h"
 
 #include "async/wait.h"
-#include "protocol/chunk_admin.h"
 #include "protocol/metadata_admin.h"
 
 namespace hivefs {
@@ -24,14 +23,19 @@ Task<Result<FilesystemSpace>> SpaceReporter::GetSpace() {
   // A new shard map can name only nodes whose space is unknown.
   if (!HasFigures()) co_return co_await GetSpace();
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
-  const StorageSpace pool_space = ComputePoolSpace(*map, node_spaces_);
+  const StorageSpace pool_space = ComputeSpace();
   FilesystemSpace space{pool_space.capacity_bytes, pool_space.available_bytes};
   for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
   co_return space;
 }
 
-bool SpaceReporter::HasFigures() const {
-  return ComputePoolSpace(*router_.GetShardMap(), node_spaces_).capacity_bytes > 0;
+StorageSpace SpaceReporter::ComputeSpace() {
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  std::map<NodeId, ChunkSpace> node_spaces;
+  for (const NodeInfo& node : map->nodes) {
+    if (const auto space = node_statuses_.GetStatus(node.id).space) node_spaces[node.id] = *space;
+  }
+  return ComputePoolSpace(*map, node_spaces);
 }
 
 Task<> SpaceReporter::RefreshFigures() {
@@ -49,7 +53,7 @@ Task<> SpaceReporter::QueryPool() {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   std::vector<Task<>> queries;
   queries.reserve(map->nodes.size() + map->metadata_shards.size());
-  for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node));
+  for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node.id));
   for (const ShardInfo& shard : map->metadata_shards) queries.push_back(QueryShard(shard.id));
   TaskScope scope;
   const auto replies = scope.Submit([&] { return AwaitAll(std::move(queries)); });
@@ -57,11 +61,7 @@ Task<> SpaceReporter::QueryPool() {
   if (!HasFigures()) co_await AwaitFor(kFirstQueryTimeout - kQueryTimeout, replies);
 }
 
-Task<> SpaceReporter::QueryNode(NodeInfo node) {
-  const auto reply =
-      co_await router_.GetEndpoint().Call(node.address, {}, GetChunkNodeStatisticsRequest{});
-  if (reply.ok()) node_spaces_[node.id] = {reply->capacity_bytes, reply->available_bytes};
-}
+Task<> SpaceReporter::QueryNode(NodeId node) { co_await node_statuses_.RefreshStatus(node); }
 
 Task<> SpaceReporter::QueryShard(ShardId shard) {
   const auto reply = co_await router_.Call(shard, GetMetadataStatisticsRequest{});

@@ -3,12 +3,13 @@
 #include "async/notifier.h"
 #include "async/task_scope.h"
 #include "client/inodes/filesystem_types.h"
-#include "protocol/pool_space.h"
+#include "node_status/node_status_cache.h"
+#include "node_status/pool_space.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
 
-// Answers statfs from the nodes' statistics, in bytes of one replica.
+// Answers statfs from the nodes' space reports, in bytes of one replica.
 class SpaceReporter {
  public:
   explicit SpaceReporter(ShardRouter& router) : router_(router) {}
@@ -18,15 +19,16 @@ class SpaceReporter {
   Task<Result<FilesystemSpace>> GetSpace();
 
  private:
-  bool HasFigures() const;
+  StorageSpace ComputeSpace();
+  bool HasFigures() { return ComputeSpace().capacity_bytes > 0; }
   // All callers share one refresh, so the number of waiting callers adds no requests.
   Task<> RefreshFigures();
   Task<> QueryPool();
-  Task<> QueryNode(NodeInfo node);
+  Task<> QueryNode(NodeId node);
   Task<> QueryShard(ShardId shard);
 
   ShardRouter& router_;
-  std::map<NodeId, StorageSpace> node_spaces_;
+  NodeStatusCache node_statuses_{router_, Role::kHost};
   std::map<ShardId, uint64_t> inode_counts_;
   TimePoint expiry_;
   Status refusal_;  // Set if the hive has refused a connection during the last refresh.

@@ -10,7 +10,7 @@
 #include "cluster/daemon_process.h"
 #include "config/machine.h"
 #include "config/paths.h"
-#include "control/placement.h"
+#include "control/pool_layout.h"
 #include "io/posix_file.h"
 #include "node/node_files.h"
 

@@ -6,14 +6,13 @@
 #include <vector>
 
 #include "control/placement.h"
+#include "node_status/node_space.h"
 #include "protocol/chunk_admin.h"
 #include "protocol/control.h"
 #include "protocol/control_host_status.h"
 #include "raft/raft_host.h"
 
 namespace hivefs {
-
-inline constexpr uint64_t kLowSpacePercent = 10;
 
 struct NodeReport {
   NodeId node;
@@ -40,9 +39,7 @@ struct NodeReport {
   uint64_t SumChunkShards(uint64_t ChunkShardStatistics::* field) const;
   uint64_t CountLeaderships() const;
   bool IsFirstDiskLow() const { return chunks.is_first_disk_low || chunks.is_first_disk_full; }
-  bool IsNearlyFull() const {
-    return chunks.available_bytes < chunks.capacity_bytes / 100 * kLowSpacePercent;
-  }
+  bool IsNearlyFull() const { return hivefs::IsNearlyFull(GetChunkSpace(chunks)); }
 };
 
 // The reports of the nodes that answered.

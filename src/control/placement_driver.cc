@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/pool_layout.h"
 #include "io/credential_generation.h"
 #include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"
@@ -230,6 +231,7 @@ bool PlacementDriver::HasForkedReplicas() const {
 
 void PlacementDriver::UpdatePlacement(ShardMap& map) {
   if (AddOmittedReplicas(reports_, map)) return;
+  if (capacities_.UpdateCapacities(map, reports_, GetTime())) settled_map_version_ = 0;
   // A node that returns, or that regains free space, can make a further move possible.
   const SpaceBudget space = CreateSpaceBudget(reports_);
   did_every_node_report_ = reports_.size() == map.nodes.size();

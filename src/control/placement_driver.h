@@ -5,6 +5,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "control/capacity_tracker.h"
 #include "control/control_options.h"
 #include "control/control_state.h"
 #include "control/node_requests.h"
@@ -61,6 +62,7 @@ class PlacementDriver {
   ControlState& state_;
   const Duration dead_node_timeout_;
   StopMarks stop_marks_;
+  CapacityTracker capacities_;
   NodeReports reports_;  // Of the last round.
   std::map<NodeId, TimePoint> silence_start_times_;
   // The shards whose preferred node was ready to lead in the last round.

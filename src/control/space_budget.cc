@@ -2,17 +2,13 @@
 
 #include <algorithm>
 
+#include "node_status/node_space.h"
+
 namespace hivefs {
 namespace {
 
-// What a move leaves free for the writes that arrive meanwhile.
-constexpr int64_t kMoveMarginPercent = 5;
-// Compaction on a nearly full node leaves containers at least this full.
-constexpr int64_t kMinLivePercent = 90;
-constexpr uint64_t kCopyOverheadBytes = 64;
-
 int64_t GetReplicaBytes(const ChunkShardStatistics& replica) {
-  return static_cast<int64_t>(replica.stored_bytes + (replica.held_count * kCopyOverheadBytes));
+  return static_cast<int64_t>(GetLiveBytes(replica));
 }
 
 uint64_t CountRepairableChunks(const ChunkShardStatistics& replica) {
@@ -21,8 +17,9 @@ uint64_t CountRepairableChunks(const ChunkShardStatistics& replica) {
 
 }  // namespace
 
-bool SpaceBudget::NodeBudget::CanAdd(int64_t byte_count) const {
-  return available_bytes - missing_bytes - byte_count >= capacity_bytes / 100 * kMoveMarginPercent;
+bool SpaceBudget::NodeBudget::CanAdd(int64_t byte_count, double margin) const {
+  return static_cast<double>(free_bytes - missing_bytes - byte_count) >=
+         static_cast<double>(capacity_bytes) * margin;
 }
 
 void SpaceBudget::AddNode(NodeId node, const ChunkNodeStatistics& statistics) {
@@ -30,6 +27,7 @@ void SpaceBudget::AddNode(NodeId node, const ChunkNodeStatistics& statistics) {
   budget.capacity_bytes = static_cast<int64_t>(statistics.capacity_bytes);
   budget.available_bytes = static_cast<int64_t>(statistics.available_bytes);
   budget.container_bytes = static_cast<int64_t>(statistics.container_bytes);
+  budget.free_bytes = static_cast<int64_t>(GetAvailableBytesAfterCompaction(statistics));
   for (const ChunkShardStatistics& replica : statistics.shards) {
     budget.replicas[replica.shard] = replica;
     int64_t& shard_bytes = shard_bytes_[replica.shard];
@@ -48,14 +46,22 @@ void SpaceBudget::CountShard(const ShardMap& map, const ShardInfo& shard, int64_
   }
 }
 
-bool SpaceBudget::HasSpace(NodeId node, ShardId shard) const {
+bool SpaceBudget::HasSpace(NodeId node, ShardId shard, double margin) const {
   const auto budget = nodes_.find(node);
   return budget == nodes_.end() || !shard_bytes_.contains(shard) ||
-         budget->second.CanAdd(GetMissingBytes(budget->second, shard));
+         budget->second.CanAdd(GetMissingBytes(budget->second, shard), margin);
 }
 
 bool SpaceBudget::HasSpaceForAnyShard(NodeId node) const {
-  return nodes_.at(node).CanAdd(max_shard_bytes_);
+  return nodes_.at(node).CanAdd(max_shard_bytes_, kMoveMargin);
+}
+
+double SpaceBudget::GetFreeFraction(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return 1;
+  const NodeBudget& budget = entry->second;
+  return static_cast<double>(std::max<int64_t>(budget.available_bytes - budget.missing_bytes, 0)) /
+         static_cast<double>(budget.capacity_bytes + 1);
 }
 
 bool SpaceBudget::IsOverfull(NodeId node) const {
@@ -63,14 +69,25 @@ bool SpaceBudget::IsOverfull(NodeId node) const {
   if (entry == nodes_.end()) return false;
   const NodeBudget& budget = entry->second;
   return budget.available_bytes <= budget.missing_bytes &&
-         budget.assigned_bytes >
-             (budget.available_bytes + budget.container_bytes) / 100 * kMinLivePercent;
+         static_cast<double>(budget.assigned_bytes) >
+             static_cast<double>(budget.available_bytes + budget.container_bytes) *
+                 kMaxCompactedLiveFraction;
 }
 
 bool SpaceBudget::IsRepairing(NodeId node, ShardId shard) const {
+  if (!nodes_.contains(node)) return false;
   const auto& replicas = nodes_.at(node).replicas;
   const auto replica = replicas.find(shard);
   return replica != replicas.end() && CountRepairableChunks(replica->second) != 0;
+}
+
+uint64_t SpaceBudget::GetShardBytes(ShardId shard) const {
+  return shard_bytes_.contains(shard) ? shard_bytes_.at(shard) : 0;
+}
+
+uint64_t SpaceBudget::GetMissingBytes(NodeId node, ShardId shard) const {
+  if (!nodes_.contains(node) || !shard_bytes_.contains(shard)) return GetShardBytes(shard);
+  return GetMissingBytes(nodes_.at(node), shard);
 }
 
 // A copy that is damaged or on a failed disk counts in the size of its replica until its repair.

@@ -9,11 +9,16 @@ namespace {
 
 class MetadataShard final : public StateMachine {
  public:
-  MetadataShard(Environment& environment, ShardRouter& router, Replica& replica,
-                std::string spill_directory)
+  MetadataShard(Environment& environment, ShardRouter& router, NodeStatusCache& node_statuses,
+                Replica& replica, std::string spill_directory)
       : state_(replica.GetStore()),
-        context_{environment,   router,         replica,
-                 state_.tables, state_.intents, std::move(spill_directory)} {
+        context_{environment,
+                 router,
+                 node_statuses,
+                 replica,
+                 state_.tables,
+                 state_.intents,
+                 std::move(spill_directory)} {
     ServeRequests();
   }
 
@@ -89,8 +94,9 @@ class MetadataShard final : public StateMachine {
 }  // namespace metadata
 
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
-                                                  Replica& replica, std::string spill_directory) {
-  return std::make_unique<metadata::MetadataShard>(environment, router, replica,
+                                                  NodeStatusCache& node_statuses, Replica& replica,
+                                                  std::string spill_directory) {
+  return std::make_unique<metadata::MetadataShard>(environment, router, node_statuses, replica,
                                                    std::move(spill_directory));
 }
 

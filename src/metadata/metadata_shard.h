@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "node_status/node_status_cache.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
 
@@ -11,6 +12,7 @@ namespace hivefs {
 // Creates the service of one metadata shard replica, on the replica's loop. It serves its requests
 // through the router's endpoint. The arguments outlive the result.
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
-                                                  Replica& replica, std::string spill_directory);
+                                                  NodeStatusCache& node_statuses, Replica& replica,
+                                                  std::string spill_directory);
 
 }  // namespace hivefs

@@ -85,6 +85,7 @@ class HiveNode final : public Node {
     components_.endpoint->SetPermanentRevocationTimes(components_.revocations.revocation_times());
     components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
     if (saved_map) components_.router->UpdateShardMap(*saved_map);
+    components_.node_statuses = std::make_unique<NodeStatusCache>(*components_.router, Role::kNode);
     return components_.endpoint->Listen(options.listen_address.empty()
                                             ? options.seed_map.FindNode(options.id)->address
                                             : options.listen_address);
@@ -115,9 +116,9 @@ class HiveNode final : public Node {
     }
     HIVEFS_CO_TRY(status);
 
-    components_.chunk_store = HIVEFS_CO_TRY(
-        co_await ChunkStore::Open(environment, *components_.store, *components_.router,
-                                  CreateChunkStoreOptions(options, components_.directories)));
+    components_.chunk_store = HIVEFS_CO_TRY(co_await ChunkStore::Open(
+        environment, *components_.store, *components_.router, *components_.node_statuses,
+        CreateChunkStoreOptions(options, components_.directories)));
 
     const RaftHostOptions raft_options{
         .node = options.id,

@@ -205,7 +205,7 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
       return CreateControlShard(parts.environment, *parts.router, replica, parts.options.control,
                                 AuditDamage);
     }
-    return CreateMetadataShard(parts.environment, *parts.router, replica,
+    return CreateMetadataShard(parts.environment, *parts.router, *parts.node_statuses, replica,
                                parts.options.GetSpillDirectory());
   };
   return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard), create_state_machine);

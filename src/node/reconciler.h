@@ -22,6 +22,7 @@ struct NodeComponents {
   RevocationRecord revocations{environment.GetDisk(), options};
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<ShardRouter> router;
+  std::unique_ptr<NodeStatusCache> node_statuses;
   std::unique_ptr<KeyValueStore> store;
   std::unique_ptr<ChunkStore> chunk_store;
   std::unique_ptr<RaftHost> raft;

@@ -126,7 +126,7 @@ struct ChunkSpace {
 
 // To a node (ShardId 0).
 struct GetChunkSpaceRequest {
-  static constexpr Method kMethod{"chunk.GetSpace"};
+  static constexpr Method kMethod{"chunk.GetSpace", kAllRoles};
   using Reply = ChunkSpace;
 };
 

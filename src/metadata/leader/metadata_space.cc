@@ -4,8 +4,8 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr Duration kSpaceRefreshInterval = 300ms;
-// The previous report of a node holds until its request is answered or takes this long.
-constexpr Duration kSpaceRequestTimeout = 2s;
+// An older report is from before an idle period, in which the disk may have gained space.
+constexpr Duration kMaxRefusingReportAge = 10s;
 
 }  // namespace
 
@@ -17,30 +17,31 @@ bool MetadataSpace::IsExhausted() {
 
 Task<> MetadataSpace::RefreshWhileUsed() {
   while (std::exchange(is_used_, false) || is_exhausted_) {
+    TaskScope requests;
     const std::shared_ptr<const ShardMap> map = context_.router.GetShardMap();
     for (const NodeId node : map->FindShard(context_.replica.GetShardId())->nodes) {
-      if (queried_nodes_.insert(node).second) requests_.Spawn(RefreshNode(*map->FindNode(node)));
+      // The other leaders on this node share the reports.
+      if (context_.node_statuses.GetStatus(node).GetAge() >= kSpaceRefreshInterval / 2)
+        requests.Spawn(RefreshNode(node));
     }
+    UpdateExhaustion();
     co_await SleepFor(kSpaceRefreshInterval);
   }
 }
 
-Task<> MetadataSpace::RefreshNode(NodeInfo node) {
-  const std::optional<Result<ChunkSpace>> reply = co_await AwaitFor(
-      kSpaceRequestTimeout,
-      context_.router.GetEndpoint().Call(node.address, ShardId{}, GetChunkSpaceRequest{}));
-  queried_nodes_.erase(node.id);
-  if (reply && reply->ok()) {
-    levels_[node.id] = (*reply)->first_disk_level;
-  } else {
-    levels_.erase(node.id);
-  }
+Task<> MetadataSpace::RefreshNode(NodeId node) {
+  co_await context_.node_statuses.RefreshStatus(node);
+  UpdateExhaustion();
+}
 
+void MetadataSpace::UpdateExhaustion() {
   const std::shared_ptr<const ShardMap> map = context_.router.GetShardMap();
   const std::vector<NodeId>& voters = map->FindShard(context_.replica.GetShardId())->nodes;
   const auto count_nodes = [&](FirstDiskLevel level) {
     return std::ranges::count_if(voters, [&](NodeId voter) {
-      return levels_.contains(voter) && levels_.at(voter) == level;
+      const NodeStatus status = context_.node_statuses.GetStatus(voter);
+      return status.state == NodeState::kReachable && status.space->first_disk_level == level &&
+             status.GetAge() <= kMaxRefusingReportAge;
     });
   };
   // A refusal cannot help a disk that is full already, so a majority continues without it.

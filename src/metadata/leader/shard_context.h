@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "io/environment.h"
 #include "metadata/state/commands.h"
+#include "node_status/node_status_cache.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
 
@@ -16,6 +17,7 @@ inline constexpr Duration kBusyBatchInterval = 500us;
 struct ShardContext {
   Environment& environment;
   ShardRouter& router;
+  NodeStatusCache& node_statuses;
   Replica& replica;
   Tables& tables;
   IntentTable& intents;

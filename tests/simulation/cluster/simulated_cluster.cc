@@ -3,7 +3,7 @@
 #include <cerrno>
 
 #include "async/wait.h"
-#include "control/placement.h"
+#include "control/pool_layout.h"
 
 namespace hivefs {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/placement.h"
+#include "control/pool_layout.h"
 
 namespace hivefs {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "chunking/hash.h"
 #include "control/node_requests.h"
-#include "control/placement.h"
+#include "control/pool_layout.h"
 #include "protocol/references.h"
 #include "rpc/fan_out.h"
 

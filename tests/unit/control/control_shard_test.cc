@@ -58,6 +58,7 @@ TEST_P(ControlShardTest, EpochsRunOnlyWhileThereIsWork) {
 
 TEST_P(ControlShardTest, NodesIgnoreAnInconsistentShardMap) {
   StartCluster({.host_count = 1});
+  const uint64_t version = CallControl(CheckPlacementRequest{}).map.version;
   std::vector<ShardMap> maps(3, *cluster_->router().GetShardMap());
   maps[0].chunk_shards.pop_back();
   maps[1].nodes.pop_back();
@@ -67,7 +68,7 @@ TEST_P(ControlShardTest, NodesIgnoreAnInconsistentShardMap) {
     const SyncNodeRequest request{.map_version = map.version, .map = map};
     EXPECT_OK(Await(cluster_->router().GetEndpoint().Call(map.nodes[0].address, {}, request)));
     simulator_.RunFor(2s);
-    EXPECT_EQ(CallControl(CheckPlacementRequest{}).map.version, 1);
+    EXPECT_EQ(CallControl(CheckPlacementRequest{}).map.version, version);
   }
   WriteFile();
 }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/pool_layout.h"
+#include "control/racks.h"
 #include "protocol/chunk_admin.h"
 #include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"

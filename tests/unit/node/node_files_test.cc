@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/placement.h"
+#include "control/pool_layout.h"
 
 namespace hivefs {
 namespace {
