@@ -32,6 +32,8 @@ IMB_MGR* GetManager() {
   return kManager;
 }
 
+// Each call of ipsec-mb writes a global error code, for which the threads contend. So the input of a
+// call is never divided.
 class IpsecMbAesGcm final : public AesGcm {
  public:
   explicit IpsecMbAesGcm(const Key& key) { IMB_AES128_GCM_PRE(manager_, key.data(), &key_); }
@@ -43,7 +45,9 @@ class IpsecMbAesGcm final : public AesGcm {
   }
 
   void EncryptBytes(std::string_view plaintext, char* output) override {
-    ProcessBytes(manager_->gcm128_enc_update, plaintext, output, plaintext);
+    if (plaintext.data() != output) PrefetchFollowingPages(plaintext);
+    IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &context_, AsBytes(output), AsBytes(plaintext),
+                              plaintext.size());
   }
 
   void FinishEncryption(char* tag) override {
@@ -54,30 +58,26 @@ class IpsecMbAesGcm final : public AesGcm {
                       char* output) override {
     const size_t size = sealed.size() - kTagSize;
     std::array<uint8_t, kTagSize> tag{};
-    IMB_AES128_GCM_INIT(manager_, &key_, &context_, nonce.data(), AsBytes(associated_data),
-                        associated_data.size());
-    ProcessBytes(manager_->gcm128_dec_update, sealed.substr(0, size), output, {output, size});
-    IMB_AES128_GCM_DEC_FINALIZE(manager_, &key_, &context_, tag.data(), kTagSize);
+    if (sealed.data() != output) PrefetchFollowingPages({output, size});
+    IMB_AES128_GCM_DEC(manager_, &key_, &context_, AsBytes(output), AsBytes(sealed), size,
+                       nonce.data(), AsBytes(associated_data), associated_data.size(), tag.data(),
+                       kTagSize);
     return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
   }
 
  private:
-  // Calls `update` for pieces of `input`. Between them it prefetches `plaintext`, which is the
-  // input or the output and is rarely in the CPU cache.
-  void ProcessBytes(aes_gcm_enc_dec_update_t update, std::string_view input, char* output,
-                    std::string_view plaintext) {
-    constexpr size_t kPieceSize = 1536;  // Two iterations of the AVX-512 loop.
-    constexpr size_t kPrefetchDistance = 3 * kPieceSize;
+  // The plaintext is rarely in the CPU cache, and the next record usually continues in its buffer.
+  // The processor's prefetcher stops at the end of a page, so this starts it in each next one. A
+  // prefetch never faults.
+  static void PrefetchFollowingPages(std::string_view plaintext) {
+    constexpr size_t kPageSize = 4096;
+    constexpr size_t kBytesPerPage = 512;
     constexpr size_t kCacheLineSize = 64;
-    for (size_t offset = 0; offset < input.size(); offset += kPieceSize) {
-      const std::string_view piece = input.substr(offset, kPieceSize);
-      // The next record usually continues in the same buffer, and a prefetch never faults.
-      const uintptr_t address =
-          reinterpret_cast<uintptr_t>(plaintext.data()) + offset + kPrefetchDistance;
-      for (size_t line = 0; line < piece.size(); line += kCacheLineSize) {
-        __builtin_prefetch(std::bit_cast<const void*>(address + line));
-      }
-      update(&key_, &context_, AsBytes(output + offset), AsBytes(piece), piece.size());
+    const uintptr_t end = reinterpret_cast<uintptr_t>(plaintext.data()) + plaintext.size();
+    for (size_t offset = kPageSize; offset <= plaintext.size(); offset += kPageSize) {
+      const uintptr_t page = (end + offset) / kPageSize * kPageSize;
+      for (size_t line = 0; line < kBytesPerPage; line += kCacheLineSize)
+        __builtin_prefetch(std::bit_cast<const void*>(page + line), /*rw=*/0, /*locality=*/2);
     }
   }
 

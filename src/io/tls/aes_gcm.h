@@ -19,6 +19,7 @@ class AesGcm {
   virtual ~AesGcm() = default;
 
   // A message is encrypted by one Start, any number of EncryptBytes and one Finish.
+  // `plaintext` may start at `output`.
   virtual void StartEncryption(const Nonce& nonce, std::string_view associated_data) = 0;
   virtual void EncryptBytes(std::string_view plaintext, char* output) = 0;
   virtual void FinishEncryption(char* tag) = 0;

@@ -10,6 +10,8 @@
 namespace hivefs {
 namespace {
 
+// Copying a segment of up to this size costs less than a cipher call of its own.
+constexpr size_t kMaxGatheredSize = 2048;
 constexpr char kAlertType = 21;
 constexpr char kHandshakeType = 22;
 constexpr char kApplicationDataType = 23;
@@ -92,16 +94,28 @@ size_t TlsRecordEncryptor::EncryptRecord(char content_type, std::span<Buffer>& i
   AesGcm& cipher = key_.cipher();
   cipher.StartEncryption(key_.TakeNonce(), {output, kTlsHeaderSize});
   char* const body = output + kTlsHeaderSize;
+  size_t encrypted_size = 0;  // The following bytes of `body` are gathered plaintext.
+  const auto encrypt_gathered_bytes = [&](size_t end) {
+    if (end > encrypted_size)
+      cipher.EncryptBytes({body + encrypted_size, body + end}, body + encrypted_size);
+  };
   for (size_t offset = 0; !input.empty(); input = input.subspan(1)) {
     const std::string_view part = input[0].view().substr(0, plaintext_size - offset);
-    if (!part.empty()) cipher.EncryptBytes(part, body + offset);
+    if (part.size() <= kMaxGatheredSize) {
+      part.copy(body + offset, part.size());
+    } else {
+      encrypt_gathered_bytes(offset);
+      cipher.EncryptBytes(part, body + offset);
+      encrypted_size = offset + part.size();
+    }
     offset += part.size();
     if (part.size() < input[0].size()) {
       input[0] = input[0].Slice(part.size());
       break;
     }
   }
-  cipher.EncryptBytes({&content_type, 1}, body + plaintext_size);
+  body[plaintext_size] = content_type;
+  encrypt_gathered_bytes(plaintext_size + 1);
   cipher.FinishEncryption(body + plaintext_size + 1);
   return kTlsHeaderSize + body_size;
 }
