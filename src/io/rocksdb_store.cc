@@ -183,8 +183,12 @@ class RocksDbStore final : public KeyValueStore {
     uint64_t memtable_bytes = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &file_bytes);
     database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    // The sizes of the levels are slow to get, and cannot lower the result for a small store.
     const uint64_t compacted_file_bytes =
-        std::min(file_bytes, GetLevel0CompactionBytes(*database_) + kLowerLevelCompactionBytes);
+        file_bytes <= kLowerLevelCompactionBytes
+            ? file_bytes
+            : std::min(file_bytes,
+                       GetLevel0CompactionBytes(*database_) + kLowerLevelCompactionBytes);
     // The memtables are written twice: by their flush, and by the next compaction.
     return (2 * memtable_bytes) + compacted_file_bytes;
   }
