@@ -91,6 +91,7 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
 
 Task<Result<ConfirmCopiesReply>> ChunkShardContext::CallHolder(NodeInfo holder,
                                                                ConfirmCopiesRequest request) {
+  replica.AnnounceCommits();  // The holder waits until it has applied `request.applied_index`.
   ConfirmCopiesReply reply =
       HIVEFS_CO_TRY(co_await node.router.GetEndpoint().Call(holder.address, id, request));
   HIVEFS_CO_TRY(CheckAnsweringNode(holder, reply.node));

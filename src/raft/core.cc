@@ -9,6 +9,7 @@ namespace hivefs {
 namespace {
 
 constexpr int kRoundHeadroomBits = 9;
+constexpr int kMaxElectionDelayDoublings = 5;
 
 template <typename... Types>
 bool HasBodyType(const RaftMessage& message) {
@@ -88,7 +89,10 @@ void RaftCore::BecomeFollower(uint64_t term) {
   }
   role_ = RaftRole::kFollower;
   leader_ = {};
-  election_time_ = context_.GetTime() + RandomizeTimeout(kRetryInterval);
+  // A candidate's term spreads at once, and its vote requests only after a sync. So the wait grows
+  // with each term without a leader, until it suits a slow disk.
+  const int doubling_count = std::clamp(election_attempt_count_ - 2, 0, kMaxElectionDelayDoublings);
+  election_time_ = context_.GetTime() + RandomizeTimeout(kRetryInterval * (1 << doubling_count));
 }
 
 void RaftCore::StopAppending() {

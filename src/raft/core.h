@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "raft/deferral.h"
 #include "raft/durable_state.h"
 #include "raft/messages.h"
 #include "raft/recovery/restart_rule.h"
@@ -87,6 +88,8 @@ class RaftCore {
   // and an entry of this term have committed.
   void ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId> learners);
   Status StartLeadershipTransfer(NodeId target);
+  // Ends the deferral of all present entries. See RaftDeferral.
+  void FlushDeferredEntries() { deferral_.Flush(log_.GetLastIndex()); }
 
   // On the leader: it still led after this call once GetConfirmedRound reaches the result.
   uint64_t RequestReadRound();
@@ -262,6 +265,8 @@ class RaftCore {
   bool IsResponsive(NodeId node, const Progress& progress) const;
   bool IsSilent(NodeId node, const Progress& progress) const;
   bool IsSynchronized(NodeId node, const Progress& progress) const;
+  // True if the follower has answered every request, so that a probe would repeat nothing.
+  bool HasAcknowledgedRequests(NodeId node, const Progress& progress) const;
   RaftVoterValue GetVoterValue(NodeId voter, uint64_t own_value, FollowerValues get_value) const;
   // The greatest value that a quorum has reached.
   uint64_t GetQuorumValue(uint64_t own_value, FollowerValues get_value) const;
@@ -355,11 +360,13 @@ class RaftCore {
   uint64_t requested_read_round_ = 0;
   uint64_t sent_read_round_ = 0;
   std::set<uint64_t> loading_indexes_;
+  RaftDeferral deferral_;
   TimePoint step_down_time_ = kNoDeadline;
   TimePoint last_step_down_time_;  // It outlasts the leadership, as does step_down_count_.
   int step_down_count_ = 0;
   LagTimer own_lag_timer_;
   LagTimer commit_lag_timer_;  // For how long an entry has been uncommitted.
+  Duration commit_latency_{};  // Of the entry that `own_lag_timer_` awaits.
   NodeId transfer_target_;
   TimePoint transfer_deadline_;
   bool is_campaign_requested_ = false;

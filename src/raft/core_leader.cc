@@ -18,6 +18,8 @@ constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.
 constexpr Duration kMaxLeaderLag = 2s;
+// If all disks are slow, the leader's falls behind by chance. It must be slower than the others.
+constexpr int kMinLagPerCommitLatency = 4;
 constexpr Duration kMaxTransferTargetLag = 500ms;
 
 }  // namespace
@@ -39,6 +41,7 @@ void RaftCore::AppendTermRecord() {
   AppendEntry({.term = term(),
                .type = RaftEntryType::kNoOperation,
                .command = EncodeToBuffer(context_.GenerateRandom())});
+  FlushDeferredEntries();
 }
 
 void RaftCore::ClearLeaderState() {
@@ -79,10 +82,14 @@ Status RaftCore::CheckProposalsAllowed() const {
 uint64_t RaftCore::ProposeCommand(Buffer command, BufferList attachment) {
   HIVEFS_CHECK(IsLeader());
   const bool has_attachment = !attachment.empty();
+  const size_t command_size = command.size();
   AppendEntry({.term = term(),
                .command = std::move(command),
                .has_attachment = has_attachment,
                .attachment = std::move(attachment)});
+  deferral_.AddEntry(log_.GetLastIndex(), command_size, context_.GetTime());
+  // A comparison waits until all replicas have applied its entry, which has no command.
+  if (command_size == 0) FlushDeferredEntries();
   return log_.GetLastIndex();
 }
 
@@ -98,6 +105,7 @@ void RaftCore::ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId>
                                 .learners = std::move(learners)};
   AppendEntry(
       {.term = term(), .type = RaftEntryType::kMembership, .command = EncodeToBuffer(proposed)});
+  FlushDeferredEntries();
   UpdateFollowerSet();
 }
 
@@ -119,6 +127,7 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
     return MakeError(ErrorCode::kUnavailable, "node {} lags by {} ms", target,
                      progress.lag_timer.lag / 1ms);
   }
+  FlushDeferredEntries();
   transfer_target_ = target;
   transfer_deadline_ = context_.GetTime() + kTransferTimeout;
   is_campaign_requested_ = false;
@@ -127,6 +136,7 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
 
 uint64_t RaftCore::RequestReadRound() {
   HIVEFS_CHECK(IsLeader());
+  FlushDeferredEntries();  // The reader may next wait for a follower to apply the same entries.
   requested_read_round_ = round_ + 1;
   return requested_read_round_;
 }
@@ -176,10 +186,18 @@ bool RaftCore::IsSilent(NodeId node, const Progress& progress) const {
 }
 
 bool RaftCore::IsSynchronized(NodeId node, const Progress& progress) const {
+  return progress.match_index == log_.GetLastIndex() &&
+         progress.acknowledged_commit_index >= commit_index_ &&
+         progress.mode == ReplicationMode::kStreaming &&
+         progress.eligibility == RaftEligibility::kMajority &&
+         GetLink(node) == RaftPeerLink::kLinked;
+}
+
+bool RaftCore::HasAcknowledgedRequests(NodeId node, const Progress& progress) const {
   return progress.mode == ReplicationMode::kStreaming &&
          progress.eligibility == RaftEligibility::kMajority &&
-         progress.match_index == log_.GetLastIndex() &&
-         progress.acknowledged_commit_index >= commit_index_ &&
+         progress.match_index + 1 >= progress.next_index &&
+         progress.acknowledged_commit_index >= progress.sent_commit_index &&
          GetLink(node) == RaftPeerLink::kLinked;
 }
 
@@ -223,19 +241,32 @@ void RaftCore::RunLeaderTick() {
   if (now >= transfer_deadline_) transfer_target_ = {};
   is_campaign_requested_ = false;
   if (GetConfirmedRound() < sent_read_round_) SendHeartbeats();
+  const bool was_paused = now > own_lag_timer_.start_time + own_lag_timer_.lag + kMaxLeaderLag;
+  if (was_paused) own_lag_timer_ = {};  // The pause of the process says nothing about its disk.
   own_lag_timer_.Update(durable_index_, commit_index_, now);
+  if (own_lag_timer_.lag == 0s) commit_latency_ = commit_lag_timer_.lag;
   commit_lag_timer_.Update(commit_index_, std::min(commit_index_ + 1, log_.GetLastIndex()), now);
+  deferral_.FlushIfExpired(log_.GetLastIndex(), now);
+  const uint64_t due_index = std::min(commit_index_, deferral_.due_index());
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
-    progress.lag_timer.Update(progress.match_index, commit_index_, now);
+    // A deferred entry that the follower has not been sent is no lag.
+    progress.lag_timer.Update(progress.match_index,
+                              std::clamp(progress.next_index - 1, due_index, commit_index_), now);
     if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
     if (IsSilent(node, progress)) {
       if (progress.mode == ReplicationMode::kStreaming) StartProbing(progress, progress.next_index);
-    } else if (now >= progress.next_probe_time || progress.sent_commit_index < commit_index_) {
-      SendProbe(node, progress);
+    } else if (progress.sent_commit_index < due_index ||
+               (now >= progress.next_probe_time &&
+                (progress.match_index < due_index || !HasAcknowledgedRequests(node, progress)))) {
+      // A request with due entries announces the commit index too.
+      const uint64_t next_index = progress.next_index;
+      if (progress.mode == ReplicationMode::kStreaming) SendEntries(node, progress);
+      if (progress.next_index == next_index) SendProbe(node, progress);
     }
   }
-  if (!HasSlowDisk()) return;
+  const Duration commit_latency = std::max(commit_latency_, commit_lag_timer_.lag);
+  if (!HasSlowDisk() || own_lag_timer_.lag < kMinLagPerCommitLatency * commit_latency) return;
   for (const bool is_slow : {false, true}) {  // Only the first transfer starts.
     for (const auto& [node, progress] : followers_) {
       if (context_.IsNodeSlow(node) == is_slow) std::ignore = StartLeadershipTransfer(node);

@@ -120,7 +120,12 @@ uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
   const auto is_omitted = [&](NodeId voter) {
     return (!is_slow && context_.IsIndexOnlyVoter(voter)) || context_.IsNodeSlow(voter);
   };
-  if (!is_omitted(node) || !CanCommitWithout(is_omitted)) return log_.GetLastIndex();
+  if (!is_omitted(node)) return log_.GetLastIndex();
+  const bool is_deferred = progress.next_index > deferral_.due_index() &&
+                           progress.eligibility == RaftEligibility::kMajority;
+  if (is_deferred && commit_index_ == log_.GetLastIndex()) return 0;
+  if (!CanCommitWithout(is_omitted)) return log_.GetLastIndex();
+  if (is_deferred) return 0;
   return is_slow && progress.unapplied_count > kMaxSlowNodeUnappliedCount ? 0 : commit_index_;
 }
 

@@ -38,6 +38,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   NodeId FindLaggingFollower() const override { return core_.FindLaggingFollower(); }
   Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;
   Future<Status> AwaitReadBarrier() override;
+  void AnnounceCommits() override { GetMutableCore().FlushDeferredEntries(); }
 
   // Schedules a step for whatever the caller does to the core.
   RaftCore& GetMutableCore();

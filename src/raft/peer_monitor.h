@@ -19,19 +19,24 @@ namespace hivefs {
 // Packet loss stalls single connections. So when a peer's heartbeat is overdue, the monitor asks
 // the peer and other nodes for later ones. They know of none if the peer has failed, which is
 // therefore detected no later (journal/160-elections-under-load.md).
+//
+// In a large pool, it monitors only the peers that are linked, silent or recently queried. Any
+// other peer counts as alive (journal/1321-sparse-heartbeats.md).
 class RaftPeerMonitor {
  public:
   // `on_change` runs on the constructing loop after GetPeerLink or IsPeerCongested has changed.
-  RaftPeerMonitor(ShardRouter& router, NodeId self, std::function<void()> on_change);
+  RaftPeerMonitor(ShardRouter& router, NodeId self, size_t max_full_mesh_node_count,
+                  std::function<void()> on_change);
 
-  RaftPeerLink GetPeerLink(NodeId node, ShardId shard, uint64_t term) const;
+  RaftPeerLink GetPeerLink(NodeId node, ShardId shard, uint64_t term);
   // True if heartbeats have had a long round trip to `node`, and a short one to most other peers.
   bool IsPeerCongested(NodeId node) const;
   Duration GetSilenceDuration(NodeId node) const;
   // The longest heartbeat round trip to the live peers among `nodes`, or zero if none is known.
   Duration GetMaxRoundTripTime(const std::vector<NodeId>& nodes) const;
-  // The other nodes of `map` that have sent no heartbeat yet, and all nodes with a newer map.
-  std::vector<NodeId> ListUnverifiedNodes(const ShardMap& map) const;
+  // The other nodes of `map` that have sent no heartbeat since this node began to monitor them, and
+  // all nodes with a newer map. The call starts the monitoring of all nodes of `map`.
+  std::vector<NodeId> ListUnverifiedNodes(const ShardMap& map);
   // Replaces the links that this node announces for `shard`.
   void SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes);
 
@@ -46,16 +51,23 @@ class RaftPeerMonitor {
     uint64_t round_trip_interval_count = 0;  // Huge until the peer has heard this process.
     std::optional<uint64_t> map_version;
     bool is_alive = false;
-    bool is_sole_peer = false;  // No other was alive at its last heartbeat.
+    bool is_monitored = true;
+    // For how many more intervals a query keeps it monitored, and it expects heartbeats.
+    int64_t query_interval_count = 0;
+    int64_t request_interval_count = 0;
     RaftLinks received_links;
     absl::btree_map<ShardId, uint64_t> announced_links;
   };
 
   Task<> SendHeartbeats();
-  RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver, uint64_t map_version);
+  // Starts the next interval for the node at `node_index` of `map`. Returns its heartbeat, if due.
+  std::optional<RaftNodeHeartbeatRequest> MakeHeartbeat(const ShardMap& map, size_t node_index,
+                                                        bool is_sparse);
+  static void UpdateMonitoring(Peer& peer, bool is_sparse);
   void CountSilentInterval(const ShardMap& map, const NodeInfo& node);
   void CountCongestedIntervals();
-  std::vector<NodeInfo> SelectWitnesses(const ShardMap& map) const;
+  bool IsSparse(const ShardMap& map) const;
+  std::vector<NodeInfo> SelectWitnesses(const ShardMap& map, NodeId suspect) const;
   Task<> AskForSequence(NodeInfo witness, NodeId node);
   uint64_t GetSequence(NodeId node) const;
   void MarkSilent(NodeId node);
@@ -63,9 +75,12 @@ class RaftPeerMonitor {
 
   ShardRouter& router_;
   const NodeId self_;
+  const size_t max_full_mesh_node_count_;
   const std::function<void()> on_change_;
   mutable Mutex mutex_;
   std::map<NodeId, Peer> peers_ ABSL_GUARDED_BY(mutex_);
+  size_t alive_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  NodeId sole_peer_ ABSL_GUARDED_BY(mutex_);  // No other peer was alive at its last heartbeat.
   uint64_t sequence_;  // Only the constructing loop accesses it.
   std::unique_ptr<HandlerRegistration> heartbeat_handler_;
   std::unique_ptr<HandlerRegistration> sequence_handler_;

@@ -111,7 +111,8 @@ class RaftHostImpl final : public RaftHost {
         stored_groups_(std::move(stored_groups)),
         log_(std::move(log)),
         flusher_(environment, store),
-        monitor_(router, options_.node, [this] { peer_links_changed_.NotifyAll(); }),
+        monitor_(router, options_.node, options_.max_full_mesh_node_count,
+                 [this] { peer_links_changed_.NotifyAll(); }),
         loops_(std::move(loops)) {
     for (const auto& loop : loops_) {
       loop->services =

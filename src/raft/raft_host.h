@@ -40,6 +40,8 @@ struct RaftHostOptions {
   // Memory, over all groups, for applied changes that the key-value store does not have yet.
   uint64_t write_buffer_bytes = 64 * kMiB;
   uint64_t snapshot_page_bytes = kMiB;
+  // In a larger pool, a node exchanges heartbeats only with the peers that it depends on.
+  size_t max_full_mesh_node_count = 32;
 };
 
 // Counters since the start of the process, except log_disk_bytes.
@@ -124,8 +126,8 @@ class RaftHost {
   virtual Task<std::vector<RaftReplicaStatus>> GetReplicaStatuses() = 0;
   // Fails with kNotFound unless the group is open.
   virtual Task<Result<RaftReplicaStatus>> GetReplicaStatus(ShardId shard) = 0;
-  // How long this running process has received no heartbeat from `node`. All nodes of the shard map
-  // exchange one every 200 ms.
+  // How long this running process has received no heartbeat from `node`, or zero if it expects
+  // none.
   virtual Duration GetSilenceDuration(NodeId node) const = 0;
   virtual RaftHostStatistics GetStatistics() const = 0;
 };

@@ -87,6 +87,8 @@ struct RaftNodeHeartbeatRequest {
   RaftLinks links;
   uint64_t echoed_sequence = 0;  // Of the callee's last heartbeat that `sender` has received.
   uint64_t map_version = 0;
+  // In a large pool: `sender` counts the callee's silence, so the callee must send heartbeats too.
+  Extension<bool> expects_heartbeats;
 };
 
 // Returns the sequence of the last heartbeat of `node` that the callee has sent or received.

@@ -80,6 +80,9 @@ class Replica {
   virtual Future<Result<std::any>> Propose(Buffer command, BufferList attachment) = 0;
   // After success, the store reflects every entry that was committed before this call.
   virtual Future<Status> AwaitReadBarrier() = 0;
+  // Followers normally apply an entry up to RaftDeferral::kInterval after its commit. On the
+  // leader, this call and AwaitReadBarrier end that delay for the present entries.
+  virtual void AnnounceCommits() = 0;
 };
 
 // A piece of the replicated state that a service keeps outside GetStore.

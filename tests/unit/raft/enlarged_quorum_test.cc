@@ -315,5 +315,46 @@ TEST_F(RaftFiveVoterTest, IndexOnlyVotersReceiveAttachmentsOnlyWhileTheCommitNee
   EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 3, 4, 5}));
 }
 
+TEST_F(RaftFiveVoterTest, DefersMessagesThatNoCommitNeeds) {
+  constexpr uint64_t kEntryCount = 40;
+  constexpr Duration kDuration = kEntryCount * kRaftTickInterval;
+  cluster_.SetIndexOnlyVoters(MakeNodeIds({4, 5}));
+  cluster_.RunFor(1s);
+  const uint64_t initial_count = cluster_.counters().message_count;
+  for (uint64_t count = 0; count < kEntryCount; ++count) {
+    const uint64_t index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+    cluster_.DrainEvents();
+    ASSERT_TRUE(cluster_.HasApplied(1, index));
+    cluster_.RunFor(kRaftTickInterval);
+  }
+  cluster_.RunFor(RaftDeferral::kInterval);
+  // An entry takes a request and a response for two followers, and an interval for all four.
+  EXPECT_LE(cluster_.counters().message_count - initial_count,
+            (4 * kEntryCount) + (8 * (2 + (kDuration / RaftDeferral::kInterval))));
+  for (uint32_t node = 2; node <= 5; ++node)
+    EXPECT_TRUE(cluster_.HasApplied(node, cluster_.GetCommittedIndex())) << node;
+  EXPECT_TRUE(cluster_.GetCore(1).IsQuiescent());
+}
+
+TEST_F(RaftFiveVoterTest, ReadBarrierAndEntryLimitEndTheDeferral) {
+  cluster_.SetIndexOnlyVoters(MakeNodeIds({4, 5}));
+  cluster_.RunFor(1s);
+  uint64_t index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+  cluster_.DrainEvents();
+  EXPECT_TRUE(cluster_.HasApplied(5, index));  // The group was idle.
+  index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+  cluster_.DrainEvents();
+  EXPECT_FALSE(cluster_.HasApplied(5, index));
+  cluster_.StartRead(1);
+  cluster_.DrainEvents();
+  EXPECT_TRUE(cluster_.HasApplied(5, index));
+  for (uint64_t count = 0; count < RaftDeferral::kMaxEntryCount; ++count) {
+    EXPECT_EQ(cluster_.GetCore(5).log().GetLastIndex(), index - count);
+    index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+    cluster_.DrainEvents();
+  }
+  EXPECT_TRUE(cluster_.HasApplied(5, index));
+}
+
 }  // namespace
 }  // namespace hivefs

@@ -21,7 +21,7 @@ class HostFaultSchedule {
       : simulator_(seed),
         cluster_(
             simulator_,
-            {.node_count = kNodeCount, .voter_count = kNodeCount - 1, .shard_count = kShardCount},
+            MakeClusterOptions(seed),
             [this](SimulatedProcess& process, Replica& replica) {
               return std::make_unique<CounterService>(process, replica, history_);
             }) {
@@ -155,6 +155,14 @@ class HostFaultSchedule {
       cluster_.GetProcess(node).Spawn(
           [=] { return host->ChangeMembership({shard}, voters, {}, GetTime() + 5s); });
     }
+  }
+
+  // Odd seeds use the heartbeats of a large pool.
+  static RaftTestClusterOptions MakeClusterOptions(uint64_t seed) {
+    RaftTestClusterOptions options{
+        .node_count = kNodeCount, .voter_count = kNodeCount - 1, .shard_count = kShardCount};
+    if (seed % 2 == 1) options.host.max_full_mesh_node_count = 0;
+    return options;
   }
 
   Simulator simulator_;

@@ -43,7 +43,10 @@ Task<Status> RaftTestCluster::RunNode(uint32_t node) {
   auto opened = HIVEFS_CO_TRY(co_await RaftHost::Open(process, store, router, options));
   RaftHost& host = process.Own(std::move(opened));
   for (uint32_t shard = 1; shard <= options_.shard_count; ++shard) {
-    HIVEFS_CO_TRY(co_await OpenGroup(node, host, {shard}));
+    const uint32_t offset =
+        (node + options_.node_count - (shard % options_.node_count)) % options_.node_count;
+    if (options_.opens_all_shards || offset < options_.voter_count)
+      HIVEFS_CO_TRY(co_await OpenGroup(node, host, {shard}));
   }
   nodes_.at(node).host = &host;
   co_return Status();

@@ -13,6 +13,7 @@ struct RaftTestClusterOptions {
   uint32_t voter_count = 3;
   // Shard N starts on node N and the following ones, modulo `node_count`.
   uint32_t shard_count = 1;
+  bool opens_all_shards = true;  // Otherwise only the initial voters open a shard.
   RaftHostOptions host{.segment_bytes = 64 * kKiB,
                        .checkpoint_bytes = 256 * kKiB,
                        .retained_entry_bytes = 4 * kKiB,
@@ -33,7 +34,7 @@ class RaftTestCluster {
   // nullptr unless the node has finished starting.
   RaftHost* FindHost(uint32_t node);
   const Status& GetStartError(uint32_t node) const { return nodes_.at(node).start_error; }
-  // Starts in the background, unless the node runs. Every node opens every shard.
+  // Starts in the background, unless the node runs.
   void StartNode(uint32_t node);
   Task<Status> OpenGroup(uint32_t node, RaftHost& host, ShardId shard);
 
@@ -60,7 +61,7 @@ class RaftTestCluster {
   Simulator& simulator_;
   const RaftTestClusterOptions options_;
   const Factory factory_;
-  ShardMap map_{.version = 1};
+  ShardMap map_{.version = 1, .levels = FeatureLevels{.node = kLevel1}};
   std::map<uint32_t, Node> nodes_;
 };
 

@@ -3,6 +3,7 @@
 
 #include "raft/store_keys.h"
 #include "simulation/simulation_test.h"
+#include "raft/rpc.h"
 #include "unit/raft/core_cluster.h"
 #include "unit/raft/counter_service.h"
 #include "unit/raft/raft_cluster.h"
@@ -199,6 +200,81 @@ TEST_F(RaftHostTest, WitnessesDoNotDelayReplacementOfPausedLeader) {
   StartCluster({.node_count = 8});
   GetProcess(1).Pause();
   EXPECT_TRUE(WaitForIncrements(1, 1200ms));
+}
+
+TEST_F(RaftHostTest, ThreeVotersWithSlowDisksElectALeader) {
+  StartCluster({.node_count = 4, .voter_count = 4});
+  for (const uint32_t node : {2, 3, 4})
+    GetDisk(node).options().sync_latency = {.minimum = 1s, .maximum = 3s};
+  GetProcess(1).Kill();
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(WaitForIncrements(1, 2min));
+}
+
+// Node N leads shard N, and is linked to nodes N - 2 to N + 2.
+class RaftLargePoolTest : public RaftHostTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 64;
+
+  void StartLargeCluster() {
+    history_.request_interval = 1s;
+    StartCluster({.node_count = kNodeCount, .shard_count = kNodeCount, .opens_all_shards = false});
+    simulator_.RunFor(15s);
+  }
+
+  // Replaces the process of `node` with one that knows no other node, and returns the number of
+  // heartbeats that it receives in `duration`.
+  uint64_t CountHeartbeats(uint32_t node, Duration duration) {
+    uint64_t count = 0;
+    SimulatedProcess& process = GetProcess(node);
+    process.Kill();
+    simulator_.Run(process.Submit([&]() -> Task<> {
+      RpcEndpoint& endpoint = process.Own(RpcEndpoint::Create(process));
+      process.Own(endpoint.Serve<RaftNodeHeartbeatRequest>(
+          ShardId{}, [&](const Identity&, const RaftNodeHeartbeatRequest&) {
+            ++count;
+            return MakeReadyFuture(Result<EmptyReply>(EmptyReply{}));
+          }));
+      HIVEFS_CHECK(endpoint.Listen(process.name() + ":1").ok());
+      co_return;
+    }));
+    simulator_.RunFor(duration);
+    process.Kill();
+    return count;
+  }
+};
+
+TEST_F(RaftLargePoolTest, HeartbeatsGoToLinkedNodesAndFewOthers) {
+  StartLargeCluster();
+  // Four linked nodes and about two others send in each of 25 intervals.
+  EXPECT_THAT(CountHeartbeats(30, 5s), testing::AllOf(testing::Ge(90), testing::Le(200)));
+}
+
+TEST_F(RaftLargePoolTest, ReplacesPausedLeadersOfNewLinks) {
+  StartLargeCluster();
+  ASSERT_OK(simulator_.Run(GetProcess(40).Submit(
+      [&] { return cluster_->OpenGroup(40, *cluster_->FindHost(40), kShard); })));
+  ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 2, 40})));
+  simulator_.RunFor(15s);
+  // Nodes 2 and 40 have no link before the election.
+  GetProcess(1).Pause();
+  simulator_.RunFor(1200ms);
+  const RaftReplicaStatus status = cluster_->GetStatus(40);
+  EXPECT_THAT(status.leader.value, testing::AnyOf(2, 40));
+  GetProcess(1).Resume();
+  simulator_.RunFor(30s);
+  EXPECT_EQ(cluster_->GetStatus(1).term, status.term);
+  GetProcess(status.leader.value).Pause();
+  simulator_.RunFor(1200ms);
+  EXPECT_THAT(cluster_->GetStatus(1).leader.value, testing::AnyOf(1, 42 - status.leader.value));
+}
+
+TEST_F(RaftLargePoolTest, RestoredNodeWithoutLinksHearsALaterNodeWithinASecond) {
+  StartCluster({.node_count = kNodeCount, .shard_count = 0});
+  simulator_.RunFor(15s);
+  EXPECT_GT(CountHeartbeats(30, 1s), 0);
+  // The oldest node hears from every other one.
+  EXPECT_GE(CountHeartbeats(1, 1s), 3 * (kNodeCount - 2));
 }
 
 TEST_F(RaftHostTest, SlowDisksAndPauseOfAllNodesCauseNoElection) {

@@ -1,0 +1,23 @@
+# Heartbeats in a large pool
+
+## Problem
+
+Every node sent a heartbeat to every other one each 200 ms: 45,600 messages a second with 96 nodes, which were 83% of the
+4.6 cores that such a pool used while idle. Receiving one also scanned all peers.
+
+## Design
+
+Above 32 nodes, a node monitors a peer only while they are linked, while the peer is silent, or for 5 s after a replica has
+asked about it. Its heartbeats ask that peer for heartbeats in return. The rule needs no list of special cases:
+
+- A started node has heard from nobody, so it monitors all peers until each has answered. That verifies its shard map.
+- A replica that waits for the reporter of its vote floor keeps asking about it.
+- A node that has failed stays monitored by those that depended on it, so they hear of its return at once.
+
+The map version of an unmonitored peer counts as unknown, because the restart rule must not rely on an old one.
+
+A node that is restored from before the pool grew listens for 1 s for a later node. Two receivers in rotation reach it with a
+probability of 1 − e^−10 if all nodes run, but take up to 10 s if only one does. The node of a one-node map is older than every
+other node of a later map, so each heartbeat also goes to the oldest node.
+
+Slower heartbeats were rejected, because they delay failover.
