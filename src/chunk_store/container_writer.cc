@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
-#include "io/block_alignment.h"
 
 namespace hivefs {
 namespace {
@@ -16,8 +15,8 @@ constexpr Duration kTestAppendInterval = 1s;
 
 }  // namespace
 
-ContainerWriter::ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index)
-    : environment_(environment), table_(table), disk_index_(disk_index) {
+ContainerWriter::ContainerWriter(ContainerTable& table, size_t disk_index)
+    : table_(table), disk_index_(disk_index) {
   for (AppendStream& stream : streams_) scope_.Spawn(RunStream(stream));
 }
 
@@ -25,10 +24,16 @@ Future<Result<AppendedRecords>> ContainerWriter::AppendRecords(
     std::vector<ContainerRecord> records) {
   HIVEFS_CHECK(records.size() <= kMaxRequestChunkCount);
   uint64_t byte_count = 0;
-  for (const ContainerRecord& record : records) byte_count += record.chunk.bytes.size();
+  uint64_t logical_bytes = 0;
+  for (const ContainerRecord& record : records) {
+    byte_count += record.chunk.bytes.size();
+    logical_bytes += record.chunk.descriptor.size;
+  }
   const MutexLock lock(mutex_);
   queue_.push_back({.records = std::move(records), .byte_count = byte_count});
   queued_bytes_ += byte_count;
+  pacer_.AddAppend(logical_bytes, GetTime());
+  if (is_gathering_ && !pacer_.IsGroupReady(queued_bytes_)) return queue_.back().promise.GetFuture();
   for (AppendStream& stream : streams_) {
     if (stream.wakeup) {
       stream.wakeup->SetValue();
@@ -74,12 +79,25 @@ Task<std::vector<ContainerWriter::PendingAppend>> ContainerWriter::WaitForAppend
     AppendStream& stream) {
   MutexLock lock(mutex_);
   const uint64_t min_bytes = &stream == streams_.data() ? 0 : kMinConcurrentGroupBytes;
-  while (queue_.empty() || queued_bytes_ < min_bytes) {
+  while (true) {
+    const bool has_appends = !queue_.empty() && queued_bytes_ >= min_bytes;
+    if (has_appends && pacer_.IsGroupDue(queued_bytes_, GetTime())) break;
     const Future<> wakeup = stream.wakeup.emplace().GetFuture();
-    lock.Unlock();
-    co_await wakeup;
-    lock.Lock();
+    if (has_appends) {
+      is_gathering_ = true;
+      const TimePoint deadline = pacer_.next_group_time();
+      lock.Unlock();
+      co_await AwaitUntil(deadline, wakeup);
+      lock.Lock();
+      is_gathering_ = false;
+      stream.wakeup.reset();
+    } else {
+      lock.Unlock();
+      co_await wakeup;
+      lock.Lock();
+    }
   }
+  pacer_.StartGroup(GetTime());
   const uint64_t target_bytes = std::min(kTargetGroupBytes, table_.GetTargetContainerSize());
   std::vector<PendingAppend> appends;
   uint64_t byte_count = 0;
@@ -124,20 +142,10 @@ Task<Result<AppendedRecords>> ContainerWriter::WriteGroup(AppendStream& stream,
   for (const ChunkLocation& location : group.locations)
     overhead_bytes -= kRecordHeaderSize + location.stored_size;
   records.clear();
-  HIVEFS_CO_TRY(co_await WriteBuffers(*container->file, offset, std::move(group.buffers)));
+  HIVEFS_CO_TRY(co_await container->file->WriteAndSync(offset, std::move(group.buffers)));
   co_return AppendedRecords{.locations = std::move(group.locations),
                             .pin = container->pin,
                             .overhead_bytes = overhead_bytes};
-}
-
-// Direct I/O needs an aligned copy of the unaligned buffers. A large one runs on a worker.
-Task<Status> ContainerWriter::WriteBuffers(File& file, uint64_t offset, BufferList buffers) {
-  size_t unaligned_bytes = 0;
-  for (const Buffer& buffer : buffers)
-    unaligned_bytes += IsBlockAligned(buffer) ? 0 : buffer.size();
-  buffers = co_await environment_.RunOnWorkerIfLarge(
-      unaligned_bytes, [input = std::move(buffers)] { return AlignSegments(input); });
-  co_return co_await file.WriteAndSync(offset, std::move(buffers));
 }
 
 Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::CreateContainer() {
@@ -154,10 +162,9 @@ Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::C
   co_return container;
 }
 
-ContainerWriterSet::ContainerWriterSet(Environment& environment, ContainerTable& table)
-    : table_(table) {
+ContainerWriterSet::ContainerWriterSet(ContainerTable& table) : table_(table) {
   for (size_t index = 0; index < table.GetDiskCount(); ++index) {
-    writers_.emplace_back(environment, table, index);
+    writers_.emplace_back(table, index);
   }
 }
 

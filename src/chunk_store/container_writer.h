@@ -7,8 +7,8 @@
 
 #include "async/task_scope.h"
 #include "base/mutex.h"
+#include "chunk_store/append_pacer.h"
 #include "chunk_store/container_table.h"
-#include "io/environment.h"
 
 namespace hivefs {
 
@@ -23,7 +23,7 @@ struct AppendedRecords {
 // containers, because the kernel serializes writes that extend one file.
 class ContainerWriter {
  public:
-  ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index);
+  ContainerWriter(ContainerTable& table, size_t disk_index);
 
   // Returns once the records are durable. They are at most kMaxRequestChunkCount. Callable from any
   // loop.
@@ -61,10 +61,8 @@ class ContainerWriter {
                                                         std::vector<ContainerRecord> records);
   Task<Result<AppendedRecords>> WriteGroup(AppendStream& stream,
                                            std::vector<ContainerRecord> records);
-  Task<Status> WriteBuffers(File& file, uint64_t offset, BufferList buffers);
   Task<Result<std::shared_ptr<OpenContainer>>> CreateContainer();
 
-  Environment& environment_;
   ContainerTable& table_;
   const size_t disk_index_;
   std::array<AppendStream, kConcurrentGroupCount> streams_;
@@ -76,6 +74,8 @@ class ContainerWriter {
   // The callers bound it: upload credits, Raft's attachment budget and background batch sizes.
   std::deque<PendingAppend> queue_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  AppendPacer pacer_ ABSL_GUARDED_BY(mutex_);
+  bool is_gathering_ ABSL_GUARDED_BY(mutex_) = false;  // The first stream waits for `pacer_`.
 
   TaskScope scope_;
 };
@@ -84,7 +84,7 @@ class ContainerWriter {
 // compaction.
 class ContainerWriterSet {
  public:
-  ContainerWriterSet(Environment& environment, ContainerTable& table);
+  explicit ContainerWriterSet(ContainerTable& table);
 
   // Tries each working disk. Callable from any loop.
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);

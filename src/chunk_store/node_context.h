@@ -61,8 +61,8 @@ class ChunkNodeContext {
   const ChunkStoreOptions options;
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
   RunDirectory runs{environment.GetDisk(), options.index_directory};
-  ContainerWriterSet ingest_writers{environment, containers};
-  ContainerWriterSet background_writers{environment, containers};  // Repair and compaction.
+  ContainerWriterSet ingest_writers{containers};
+  ContainerWriterSet background_writers{containers};  // Repair and compaction.
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};

@@ -139,20 +139,25 @@ class LinuxFile final : public File {
     const size_t size = GetTotalSize(data);
     HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
                  "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
-    if (is_direct_) data = AlignSegments(data);
-    if (data.size() > IOV_MAX) data = {CopyToAlignedBuffer(data).Share()};
+    // io_uring would pass an append and its sync to a kernel thread separately.
+    IoRing* ring = mode == WriteMode::kSyncedAppend ? nullptr : GetIoRing();
+    std::vector<iovec> vectors;
+    if (ring != nullptr) {
+      if (is_direct_) data = AlignSegments(data);
+      if (data.size() > IOV_MAX) data = {CopyToAlignedBuffer(data).Share()};
+      vectors = MakeIoVectors(data);
+    }
     const Promise<Status> promise;
-    std::vector<iovec> vectors = MakeIoVectors(data);
-    auto write_on_thread = [file = file_, limiter = limiter_, offset, data = std::move(data), mode,
-                            promise]() mutable {
+    auto write_on_thread = [file = file_, limiter = limiter_, is_direct = is_direct_, offset,
+                            data = std::move(data), mode, promise]() mutable {
+      // The copy runs here, so that it neither blocks the loop nor needs another thread.
+      if (is_direct) data = AlignSegments(data);
       Status status = mode == WriteMode::kSynced ? file->WriteAndSync(offset, data)
                                                  : WriteWithinLimit(*file, limiter, offset, data);
       if (status.ok() && mode == WriteMode::kSyncedAppend) status = file->Sync();
       file.reset();
       promise.SetValue(std::move(status));
     };
-    // io_uring would pass an append and its sync to a kernel thread separately.
-    IoRing* ring = mode == WriteMode::kSyncedAppend ? nullptr : GetIoRing();
     if (ring == nullptr) {
       threads_.Post(std::move(write_on_thread));
       return promise.GetFuture();

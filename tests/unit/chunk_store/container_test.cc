@@ -33,7 +33,7 @@ class ContainerTest : public SimulationTest {
   }
 
   ContainerTable table_{environment_.disk(), {"/containers"}, 0};
-  ContainerWriterSet writers_{environment_, table_};
+  ContainerWriterSet writers_{table_};
   uint64_t log_index_ = 0;
 };
 
