@@ -17,6 +17,12 @@ namespace internal {
 // Only `loop` accesses the other fields.
 template <typename T>
 struct FutureState {
+  void Complete(T&& result) {
+    if (value) return;
+    value.emplace(std::move(result));
+    if (waiter) std::exchange(waiter, nullptr).resume();
+  }
+
   EventLoop* loop = &EventLoop::GetCurrent();
   std::optional<T> value;
   std::coroutine_handle<> waiter;
@@ -61,11 +67,14 @@ class Promise {
 
   // The first value wins. The waiter resumes from its loop's queue, never inside this call.
   void SetValue(T value = T{}) const {
-    state_->loop->Post([state = state_, value = std::move(value)]() mutable {
-      if (state->value) return;
-      state->value.emplace(std::move(value));
-      if (state->waiter) std::exchange(state->waiter, nullptr).resume();
-    });
+    if constexpr (std::is_same_v<T, Unit>) {
+      // With no captured value, the callback fits in a Callback without an allocation.
+      state_->loop->Post([state = state_] { state->Complete(Unit{}); });
+    } else {
+      state_->loop->Post([state = state_, value = std::move(value)]() mutable {
+        state->Complete(std::move(value));
+      });
+    }
   }
 
   // True if neither a Future nor another copy of this Promise exists.

@@ -15,7 +15,13 @@ struct AllocationDeleter {
 
 }  // namespace
 
-Buffer Buffer::CopyFrom(std::string_view bytes) { return FromString(std::string(bytes)); }
+Buffer Buffer::CopyFrom(std::string_view bytes) {
+  // The bytes share one allocation with the reference count.
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): the size is not a constant.
+  auto owner = std::make_shared_for_overwrite<char[]>(bytes.size());
+  const std::string_view copy(owner.get(), bytes.copy(owner.get(), bytes.size()));
+  return {std::move(owner), copy};
+}
 
 Buffer Buffer::FromString(std::string bytes) {
   auto owner = std::make_shared<const std::string>(std::move(bytes));

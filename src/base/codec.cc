@@ -4,10 +4,18 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMinSharedBufferSize = 2048;
+constexpr size_t kTypicalMessageSize = 191;
 constexpr size_t kAllocationBytesPerInputByte = 64;
 constexpr size_t kMinAllocationBudget = size_t{4} << 20;
 
 }  // namespace
+
+void Encoder::ReserveMessageSize() { bytes_.reserve(kTypicalMessageSize); }
+
+void Encoder::WriteVarint(uint64_t value) {
+  for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
+  bytes_.push_back(static_cast<char>(value));
+}
 
 void Encoder::Write(const std::string& bytes) {
   WriteVarint(bytes.size());

@@ -114,6 +114,8 @@ class Encoder {
   void Write(const Buffer& buffer);
   void Write(const Status& status);
 
+  // For a result that is sent and then freed: most messages need no second allocation.
+  void ReserveMessageSize();
   // Large Buffer fields become segments of their own, with no copy.
   BufferList TakeBuffers() &&;
   std::string TakeString() &&;
@@ -127,10 +129,7 @@ class Encoder {
   static bool IsAbsentExtension(const Extension<T>& field) {
     return !field.has_value();
   }
-  void WriteVarint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
-    bytes_.push_back(static_cast<char>(value));
-  }
+  void WriteVarint(uint64_t value);
   template <typename Range>
   void WriteRange(const Range& elements) {
     WriteVarint(elements.size());
@@ -268,6 +267,7 @@ Buffer EncodeToBuffer(const T& value) {
 template <typename T>
 BufferList EncodeToBuffers(const T& value) {
   Encoder encoder;
+  encoder.ReserveMessageSize();
   encoder.Write(value);
   return std::move(encoder).TakeBuffers();
 }

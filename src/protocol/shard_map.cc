@@ -46,6 +46,11 @@ bool ShardMap::IsChunkShard(ShardId id) const {
 
 const ShardInfo* ShardMap::FindShard(ShardId id) const {
   if (id == control_shard.id) return &control_shard;
+  // The ids are consecutive, unless shards have been split.
+  for (const auto* shards : {&chunk_shards, &metadata_shards}) {
+    const size_t index = shards->empty() ? 0 : id.value - shards->front().id.value;
+    if (index < shards->size() && (*shards)[index].id == id) return &(*shards)[index];
+  }
   for (const auto* shards : {&metadata_shards, &chunk_shards}) {
     const auto shard = std::ranges::find(*shards, id, &ShardInfo::id);
     if (shard != shards->end()) return &*shard;

@@ -177,6 +177,7 @@ class RaftCore {
     uint64_t probe_round = 0;  // Responses of earlier rounds do not change `mode`.
     RaftEligibility eligibility = RaftEligibility::kMajority;
     bool is_in_read_quorum = false;  // Its response helped to confirm the last read round.
+    std::optional<bool> is_omitted;  // The result of IsOmitted since the last tick.
     TimePoint next_probe_time;
     TimePoint contact_deadline;
     LagTimer lag_timer;
@@ -279,7 +280,9 @@ class RaftCore {
   void SendHeartbeats();
   void SendEntries(NodeId node, Progress& progress);
   // The last index that may be sent to `node` now.
-  uint64_t GetSendLimit(NodeId node, const Progress& progress) const;
+  uint64_t GetSendLimit(NodeId node, Progress& progress) const;
+  // True if `node` is slow or index-only, and the other voters can commit without it.
+  bool IsOmitted(NodeId node) const;
   bool CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const;
   void SendProbe(NodeId node, Progress& progress);
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);

@@ -250,6 +250,10 @@ void RaftCore::RunLeaderTick() {
   const uint64_t due_index = std::min(commit_index_, deferral_.due_index());
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
+    if (due_index >= progress.next_index || commit_index_ < log_.GetLastIndex() ||
+        progress.next_index > commit_index_) {
+      progress.is_omitted.reset();  // Otherwise its unsent entries are committed and deferred.
+    }
     // A deferred entry that the follower has not been sent is no lag.
     progress.lag_timer.Update(progress.match_index,
                               std::clamp(progress.next_index - 1, due_index, commit_index_), now);

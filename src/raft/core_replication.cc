@@ -100,7 +100,7 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
   }
 }
 
-uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
+uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) const {
   const auto& [committed, latest] = memberships_;
   const bool is_leaving = committed.HasVoter(node) && !latest.HasVoter(node);
   const bool is_joining = !committed.HasVoter(node) && latest.HasVoter(node);
@@ -114,19 +114,24 @@ uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
       return GetVoterValue(voter, durable_index_, get_match_index);
     });
   }
+  if (!progress.is_omitted) progress.is_omitted = IsOmitted(node);
+  if (!*progress.is_omitted) return log_.GetLastIndex();
+  if (progress.next_index > deferral_.due_index() &&
+      progress.eligibility == RaftEligibility::kMajority) {
+    return 0;
+  }
   // Committed entries have no attachments, so an omitted node's link and disk carry only the log.
+  const bool is_backlogged = progress.unapplied_count > kMaxSlowNodeUnappliedCount;
+  return is_backlogged && context_.IsNodeSlow(node) ? 0 : commit_index_;
+}
+
+bool RaftCore::IsOmitted(NodeId node) const {
   // An index-only voter is needed before a slow one.
   const bool is_slow = context_.IsNodeSlow(node);
   const auto is_omitted = [&](NodeId voter) {
     return (!is_slow && context_.IsIndexOnlyVoter(voter)) || context_.IsNodeSlow(voter);
   };
-  if (!is_omitted(node)) return log_.GetLastIndex();
-  const bool is_deferred = progress.next_index > deferral_.due_index() &&
-                           progress.eligibility == RaftEligibility::kMajority;
-  if (is_deferred && commit_index_ == log_.GetLastIndex()) return 0;
-  if (!CanCommitWithout(is_omitted)) return log_.GetLastIndex();
-  if (is_deferred) return 0;
-  return is_slow && progress.unapplied_count > kMaxSlowNodeUnappliedCount ? 0 : commit_index_;
+  return is_omitted(node) && CanCommitWithout(is_omitted);
 }
 
 bool RaftCore::CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const {

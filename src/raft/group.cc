@@ -59,6 +59,7 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
 }
 
 RaftGroup::~RaftGroup() {
+  *step_target_ = nullptr;
   leader_tasks_.CancelAll();
   registrations_.clear();
   writer_.CancelWrites();
@@ -222,14 +223,14 @@ void RaftGroup::InstallSnapshot(const RaftAppliedState& state) {
 }
 
 void RaftGroup::ScheduleStep() {
-  if (std::exchange(*is_step_scheduled_, true)) return;
-  loop_.Post([this, lifetime = std::weak_ptr(is_step_scheduled_)] {
-    if (!lifetime.expired()) RunStep();
+  if (std::exchange(is_step_scheduled_, true)) return;
+  loop_.Post([target = step_target_] {
+    if (*target != nullptr) (*target)->RunStep();
   });
 }
 
 void RaftGroup::RunStep() {
-  *is_step_scheduled_ = false;
+  is_step_scheduled_ = false;
   EndLostLeadership();
   RaftOutput output = core_.TakeOutput();
   if (output.must_rebuild) services_.rebuild_replica(shard_, output.common_position);

@@ -108,8 +108,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   const RaftServices& services_;
   const ShardId shard_;
   EventLoop& loop_ = EventLoop::GetCurrent();
-  // Posted steps hold a weak reference, which ends with this object.
-  const std::shared_ptr<bool> is_step_scheduled_ = std::make_shared<bool>(false);
+  // A posted step holds only this pointer, and so needs no allocation. The destructor clears it.
+  const std::shared_ptr<RaftGroup*> step_target_ = std::make_shared<RaftGroup*>(this);
+  bool is_step_scheduled_ = false;
   std::optional<EventLoop::TimerId> tick_timer_;
   RaftReplicaStores stores_;
   RaftCore core_;

@@ -75,6 +75,11 @@ Task<Result<RpcFrameHeader>> RpcFrameReader::ReadHeader(size_t max_payload_size)
 
 Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadPayload(RpcFrameHeader header) {
   if (header.payload_size == 0) co_return IncomingRpcFrame{header};
+  if (header.payload_size <= staged_bytes_.size()) {
+    Buffer payload = Buffer::CopyFrom(staged_bytes_.substr(0, header.payload_size));
+    staged_bytes_.remove_prefix(payload.size());
+    co_return IncomingRpcFrame{header, std::move(payload)};
+  }
   const MutableBuffer payload = AllocatePayload(header.payload_size);
   const std::span<char> missing = CopyStagedBytes({payload.data(), header.payload_size});
   if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
