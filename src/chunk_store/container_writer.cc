@@ -33,7 +33,8 @@ Future<Result<AppendedRecords>> ContainerWriter::AppendRecords(
   queue_.push_back({.records = std::move(records), .byte_count = byte_count});
   queued_bytes_ += byte_count;
   pacer_.AddAppend(logical_bytes, GetTime());
-  if (is_gathering_ && !pacer_.IsGroupReady(queued_bytes_)) return queue_.back().promise.GetFuture();
+  if (is_gathering_ && !pacer_.IsGroupReady(queued_bytes_))
+    return queue_.back().promise.GetFuture();
   for (AppendStream& stream : streams_) {
     if (stream.wakeup) {
       stream.wakeup->SetValue();

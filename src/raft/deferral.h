@@ -31,7 +31,8 @@ class RaftDeferral {
     if (now >= deadline_) Flush(last_index);
   }
   void AddEntry(uint64_t index, uint64_t command_bytes, TimePoint now) {
-    if (deadline_ == kNoDeadline) deadline_ = now + kInterval - (now.time_since_epoch() % kInterval);
+    if (deadline_ == kNoDeadline)
+      deadline_ = now + kInterval - (now.time_since_epoch() % kInterval);
     command_bytes_ += command_bytes;
     const bool was_idle = now >= std::exchange(last_entry_time_, now) + kIdleDuration;
     if (was_idle || index - due_index_ >= kMaxEntryCount || command_bytes_ >= kMaxCommandBytes)

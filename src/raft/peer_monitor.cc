@@ -35,9 +35,8 @@ bool IsUnlinkedReceiver(const ShardMap& map, size_t node_index, uint64_t sequenc
   const size_t node_count = map.nodes.size();
   const size_t first_index = sequence % node_count * kRotatingPeerCount % node_count;
   return (node_index + node_count - first_index) % node_count < kRotatingPeerCount ||
-         std::ranges::none_of(map.nodes, [&](const NodeInfo& other) {
-           return other.id < map.nodes[node_index].id;
-         });
+         std::ranges::none_of(
+             map.nodes, [&](const NodeInfo& other) { return other.id < map.nodes[node_index].id; });
 }
 
 // The nodes that are linked to `node` while each shard has its preferred leader.

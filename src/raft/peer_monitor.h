@@ -81,7 +81,7 @@ class RaftPeerMonitor {
   std::map<NodeId, Peer> peers_ ABSL_GUARDED_BY(mutex_);
   size_t alive_count_ ABSL_GUARDED_BY(mutex_) = 0;
   NodeId sole_peer_ ABSL_GUARDED_BY(mutex_);  // No other peer was alive at its last heartbeat.
-  uint64_t sequence_;  // Only the constructing loop accesses it.
+  uint64_t sequence_;                         // Only the constructing loop accesses it.
   std::unique_ptr<HandlerRegistration> heartbeat_handler_;
   std::unique_ptr<HandlerRegistration> sequence_handler_;
   TaskScope scope_;

@@ -32,8 +32,8 @@ IMB_MGR* GetManager() {
   return kManager;
 }
 
-// Each call of ipsec-mb writes a global error code, for which the threads contend. So the input of a
-// call is never divided.
+// Each call of ipsec-mb writes a global error code, for which the threads contend. So the input of
+// a call is never divided.
 class IpsecMbAesGcm final : public AesGcm {
  public:
   explicit IpsecMbAesGcm(const Key& key) { IMB_AES128_GCM_PRE(manager_, key.data(), &key_); }

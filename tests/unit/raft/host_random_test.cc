@@ -19,12 +19,10 @@ class HostFaultSchedule {
  public:
   explicit HostFaultSchedule(uint64_t seed)
       : simulator_(seed),
-        cluster_(
-            simulator_,
-            MakeClusterOptions(seed),
-            [this](SimulatedProcess& process, Replica& replica) {
-              return std::make_unique<CounterService>(process, replica, history_);
-            }) {
+        cluster_(simulator_, MakeClusterOptions(seed),
+                 [this](SimulatedProcess& process, Replica& replica) {
+                   return std::make_unique<CounterService>(process, replica, history_);
+                 }) {
     history_.request_interval = 100ms;
     simulator_.fabric().latency().maximum = random_.PickValue<Duration>({1ms, 20ms});
     for (uint32_t node = 1; node <= kNodeCount; ++node) {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "raft/rpc.h"
 #include "raft/store_keys.h"
 #include "simulation/simulation_test.h"
-#include "raft/rpc.h"
 #include "unit/raft/core_cluster.h"
 #include "unit/raft/counter_service.h"
 #include "unit/raft/raft_cluster.h"
