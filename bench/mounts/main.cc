@@ -36,6 +36,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                      "Spread the files over this many subdirectories");
   program.add_option("--streams", options.stream_count,
                      "Concurrent writers; the default is one per mount");
+  program.add_option("--writers", options.writer_count, "Bulk writers beside the open workload");
+  program.add_flag("--one-mount", options.uses_one_mount, "All streams write to the first mount");
   program.add_option("--server-pids", options.server_pids, "Comma-separated, for CPU time")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -67,7 +69,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
   add_size("--library-size", options.library_size, "Distinct bytes that duplicates are drawn from");
   program.add_option("--duplicates", options.duplicate_percent, "Percentage of duplicate segments")
       ->check(CLI::Range(0, 100));
-  program.add_option("--seconds", options.duration_seconds, "Duration of fsync and random-read")
+  program
+      .add_option("--seconds", options.duration_seconds, "Duration of fsync, open and random-read")
       ->check(CLI::PositiveNumber);
   program.add_option("--writes-per-fsync", options.writes_per_fsync, "For the fsync workload")
       ->check(CLI::PositiveNumber);
@@ -94,7 +97,8 @@ int RunProgram(int argc, char** argv) {
   const std::map<std::string, Workload> workloads = {
       {"write", RunWriteWorkload},      {"fsync", RunFsyncWorkload},
       {"hot-read", RunHotReadWorkload}, {"random-read", RunRandomReadWorkload},
-      {"mmap", RunMmapWorkload},        {"clone", RunCloneWorkload}};
+      {"mmap", RunMmapWorkload},        {"clone", RunCloneWorkload},
+      {"open", RunOpenWorkload}};
   CLI::App program("Benchmarks a shared filesystem, verifies every byte and prints JSON");
   program.footer("Example: mount_benchmark --duplicates 80 --size 5GiB pool/mnt/0 pool/mnt/1");
   std::string workload = "write";

@@ -15,6 +15,8 @@ struct WorkloadOptions {
   uint64_t seed = std::random_device()();
   std::optional<uint64_t> library_seed;
   size_t stream_count = 0;
+  size_t writer_count = 0;
+  bool uses_one_mount = false;
   size_t directory_count = 0;
   std::string shared_directory;
   uint64_t bytes_per_stream = kGiB;
@@ -64,6 +66,8 @@ Result<BenchmarkReport> RunHotReadWorkload(const WorkloadOptions& options);
 Result<BenchmarkReport> RunRandomReadWorkload(const WorkloadOptions& options);
 // Writes one file through a shared mapping, and reads it through a mapping on another mount.
 Result<BenchmarkReport> RunMmapWorkload(const WorkloadOptions& options);
+// Loads cached small files in each stream, all on mount 1, beside `writer_count` bulk writers.
+Result<BenchmarkReport> RunOpenWorkload(const WorkloadOptions& options);
 // Copies one file with copy_file_range(2).
 Result<BenchmarkReport> RunCloneWorkload(const WorkloadOptions& options);
 

@@ -140,7 +140,7 @@ class WriteWorkload {
     if (const size_t count = options_.directory_count; count > 0)
       name = fmt::format("{}/{}", ((file_index * streams_.size()) + stream) % count, name);
     if (options_.uses_private_directories) name = fmt::format("stream-{}/{}", stream, name);
-    return options_.GetPath(mount_index, name);
+    return options_.GetPath(mount_index - (options_.uses_one_mount ? stream : 0), name);
   }
 
   Status CreateDirectories() const {
