@@ -15,6 +15,18 @@ def seek_file(file, offset, whence):
         return None
 
 
+def test_a_dense_file_shows_its_later_holes(mounts):
+    (mounts[0] / "file").write_bytes(b"x" * 4 * BLOCK_SIZE)
+    with open(mounts[1] / "file", "r+b", buffering=0) as file:
+        assert seek_file(file, 5, os.SEEK_DATA) == 5
+        assert seek_file(file, 5, os.SEEK_HOLE) == 4 * BLOCK_SIZE
+        os.pwrite(file.fileno(), b"x", 8 * BLOCK_SIZE)
+        assert seek_file(file, 5, os.SEEK_HOLE) == 4 * BLOCK_SIZE
+        assert seek_file(file, 4 * BLOCK_SIZE, os.SEEK_DATA) == 8 * BLOCK_SIZE
+    with open(mounts[0] / "file", "rb") as file:
+        assert seek_file(file, 5, os.SEEK_HOLE) == 4 * BLOCK_SIZE
+
+
 def test_unaligned_holes_are_reported_as_whole_blocks(mounts):
     content = b"".join(b"x" * 777 + bytes(size) for size in (4100, 20000, 5000, 8191, 30001))
     (mounts[0] / "file").write_bytes(content)

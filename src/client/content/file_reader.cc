@@ -83,6 +83,7 @@ Task<Result<BufferList>> FileReader::Read(uint64_t offset, size_t length) {
 Task<Result<uint64_t>> FileReader::Seek(uint64_t offset, int whence) {
   constexpr size_t kPartCount = 64;
   if (offset >= view_.GetSize()) co_return Status::FromErrno(ENXIO);
+  if (view_.IsKnownDense()) co_return whence == SEEK_HOLE ? view_.GetSize() : offset;
   while (offset < view_.GetSize()) {
     const auto parts = HIVEFS_CO_TRY(co_await ResolveParts(offset, kMaxFileSize, kPartCount));
     for (const FilePart& part : parts) {

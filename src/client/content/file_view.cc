@@ -89,6 +89,7 @@ void FileView::AdoptInode(const Inode& inode) {
   content_version_ = inode.content_version;
   size_ = inode.attributes.size;
   mapped_bytes_ = inode.attributes.mapped_bytes;
+  is_known_dense_ = mapped_bytes_ == size_;
   needs_rechunk_ = !inode.rechunk_ranges.empty();
   AssignCommitted(inode.has_extent_pages ? size_ : 0, kMaxFileSize, inode.inline_extents);
 }
@@ -104,6 +105,7 @@ void FileView::SetOwnedGeneration(uint64_t generation) {
 
 void FileView::DropCommittedMap() {
   committed_ = {};
+  is_known_dense_ = false;
   UpdateBudget();
 }
 
@@ -149,12 +151,14 @@ void FileView::FinishFetch(PageFetchHandle fetch) {
 void FileView::WriteBytes(uint64_t serial, uint64_t offset, Buffer bytes) {
   const uint64_t end = offset + bytes.size();
   size_ = std::max(size_, end);
+  is_known_dense_ = false;
   tail_.EraseRange(offset, end);
   AssignChange(offset, end, {serial, offset, std::move(bytes)});
 }
 
 void FileView::ApplyChange(uint64_t serial, const Operation& operation,
                            const PendingChunkList& chunks) {
+  is_known_dense_ = false;
   if (const auto* write = std::get_if<WriteOperation>(&operation)) {
     size_ = std::max(size_, write->min_size);
   }

@@ -57,6 +57,8 @@ class FileView {
   uint64_t GetSize() const { return size_; }
   uint64_t GetContentVersion() const { return content_version_.value_or(0); }
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
+  // True if the hive has reported no hole in this version, which has no local change.
+  bool IsKnownDense() const { return is_known_dense_; }
   bool ExceedsMapBudget() const { return exceeds_map_budget_; }
   bool NeedsRechunk() const { return needs_rechunk_; }
 
@@ -133,6 +135,7 @@ class FileView {
   uint64_t discard_count_ = 0;
   uint64_t size_ = 0;
   uint64_t mapped_bytes_ = 0;
+  bool is_known_dense_ = false;
   bool needs_rechunk_ = false;
   RangeMap<Extent> committed_;  // Unclipped extents; a hole has length 0.
   RangeMap<Change> overlay_;
