@@ -117,7 +117,7 @@ Task<> FuseSession::ReceiveRequests() {
     if (write_intake_.IsFull() && !write_spill_.IsAvailable()) {
       co_await write_intake_.WaitForSpace();
     }
-    co_await (ProcessMessage() ? YieldToLoop() : device_.WaitUntilReadable());
+    co_await (ProcessMessage() ? YieldToLoop() : queue_.WaitForMessage());
     if (auto write = std::exchange(write_to_spill_, {})) co_await SpillWrite(std::move(*write));
   }
 }
@@ -128,11 +128,12 @@ Task<> FuseSession::SpillWrite(FuseMessageReader::Message message) {
 }
 
 bool FuseSession::ProcessMessage() {
-  std::optional<FuseMessageReader::Message> message = reader_.ReadMessage(device_);
+  std::optional<FuseMessageReader::Message> message = queue_.TakeMessage();
   if (!message) {
+    if (errno == EINPROGRESS) return false;
     if (errno == EAGAIN) {
       files_.RecordEmptyQueue();
-      return reader_.WarmWriteBuffer();
+      return queue_.WarmWriteBuffer();
     }
     if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
     if (errno != ENODEV) spdlog::error("{}", Status::FromErrno(errno, "/dev/fuse").message());

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "fuse/transport/fuse_dispatcher.h"
-#include "fuse/transport/message_reader.h"
+#include "fuse/transport/message_queue.h"
 #include "fuse/transport/write_spill.h"
 
 namespace hivefs {
@@ -15,9 +15,11 @@ struct FuseSessionOptions {
   uint64_t max_unanswered_write_bytes = 0;
   std::string spill_directory;  // For the writes beyond that limit.
   PositionAdvance position_advance = PositionAdvance::kNever;
+  // Below this size, waking a thread takes longer than the kernel's copy of a write.
+  size_t min_large_write_bytes = 256 * kKiB;
 };
 
-// Serves a Filesystem over a FuseDevice. Requests are read, handled and answered on the main loop.
+// Serves a Filesystem over a FuseDevice. Requests are handled and answered on the main loop.
 class FuseSession {
  public:
   // `filesystem` is destroyed right after this object, which cancels its remaining operations.
@@ -52,7 +54,7 @@ class FuseSession {
   PagePrefetcher page_prefetcher_{device_.GetNodeAccess(), options_.prefetches_pages};
   FileCoherence files_;
   FuseDispatcher dispatcher_;
-  FuseMessageReader reader_;
+  FuseMessageQueue queue_{device_, options_.min_large_write_bytes};
   std::optional<FuseMessageReader::Message> write_to_spill_;
   std::optional<Status> init_status_;
   bool is_disconnected_ = false;

@@ -48,12 +48,24 @@ bool KernelFile::MayLackCachedWrite() const {
 void KernelFile::SetHandle(uint64_t id, Handle handle) {
   if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
   const bool had_writer = HasHandle(&Handle::is_writable);
+  EraseHandle(id);
   handles_[id] = handle;
+  ++handle_counts_[handle];
   if (handle.is_writable && !had_writer) RecordPossibleAppendOffsets();
 }
 
+void KernelFile::RecordAppendMode(uint64_t id) {
+  Handle handle = handles_.at(id);
+  if (!std::exchange(handle.appends, true)) SetHandle(id, handle);
+}
+
+void KernelFile::EraseHandle(uint64_t id) {
+  const auto entry = handles_.extract(id);
+  if (entry && --handle_counts_.at(entry.mapped()) == 0) handle_counts_.erase(entry.mapped());
+}
+
 void KernelFile::RemoveHandle(uint64_t id) {
-  handles_.erase(id);
+  EraseHandle(id);
   if (!HasHandle(&Handle::is_readable)) pages_.TakePaddedPage(kWholeFile);
   if (HasHandle(&Handle::is_writable)) return;
   kernel_size_.ConfirmWrites();

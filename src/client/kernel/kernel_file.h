@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <ranges>
 
 #include "client/kernel/kernel_pages.h"
 #include "client/kernel/kernel_size.h"
@@ -34,11 +35,18 @@ class KernelFile {
     bool is_writable = false;
     bool is_direct = false;
     bool is_executable = false;
-    std::optional<pid_t> opener_id;  // Of a thread. Set once the open is answered.
-    bool appends = false;            // It has had O_APPEND.
+    bool is_open = false;  // The open is answered.
+    bool appends = false;  // It has had O_APPEND.
+    // Each read call beyond the size sends a request, because the node has no cached attributes.
+    bool is_tracked = false;
+    // It is direct only because no other handle was open, so sendfile must stay exact beside it.
+    bool is_sole_writer = false;
 
+    auto operator<=>(const Handle&) const = default;
     bool ReadsPages() const { return is_readable && !is_direct; }
-    bool IsOpenPageReader() const { return opener_id && ReadsPages(); }
+    bool IsOpenPageReader() const { return is_open && ReadsPages(); }
+    bool IsTrackedReader() const { return IsOpenPageReader() && is_tracked; }
+    bool IsUntrackedReader() const { return IsOpenPageReader() && !is_tracked; }
     bool WritesPages() const { return is_writable && !is_direct; }
     bool MayDirtyPages() const { return is_readable && WritesPages(); }  // Through a mapping.
     bool AppendsToPages() const { return appends && WritesPages(); }
@@ -112,12 +120,12 @@ class KernelFile {
 
   // `handle` replaces an earlier one with that `id`.
   void SetHandle(uint64_t id, Handle handle);
-  void RecordAppendMode(uint64_t id) { handles_.at(id).appends = true; }
+  void RecordAppendMode(uint64_t id);
   void RemoveHandle(uint64_t id);
   const std::map<uint64_t, Handle>& handles() const { return handles_; }
   template <typename Predicate>
   bool HasHandle(Predicate predicate) const {
-    return std::ranges::any_of(handles_, predicate, &decltype(handles_)::value_type::second);
+    return std::ranges::any_of(std::views::keys(handle_counts_), predicate);
   }
 
   // The bytes of `range` have changed, but not in the pages. The file now has `size` bytes.
@@ -198,6 +206,7 @@ class KernelFile {
     bool is_last_page_dropped = false;
   };
 
+  void EraseHandle(uint64_t id);
   std::optional<Action> TakePageAction();
   std::optional<Action> TakeLoweringAction();
   std::optional<Action> TakeRaisingAction();
@@ -219,6 +228,7 @@ class KernelFile {
   KernelPages pages_;
   pid_t unconfirmed_thread_id_;
   std::map<uint64_t, Handle> handles_;
+  std::map<Handle, size_t> handle_counts_;  // Of equal elements of `handles_`.
   std::vector<FileRange> outdated_sizes_;
   bool may_have_remote_bytes_ = true;
 

@@ -110,7 +110,7 @@ FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode) {
   }
   if (ring_descriptors.empty()) return offsets;
   const FileDescriptor process(
-      static_cast<int>(syscall(SYS_pidfd_open, ReadProcessId(thread_id).value_or(thread_id), 0)));
+      static_cast<int>(syscall(SYS_pidfd_open, ReadProcessId(thread_id), 0)));
   for (const int descriptor : ring_descriptors) {
     const FileDescriptor ring(
         static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <csignal>
 #include <filesystem>
 #include <optional>
 #include <sstream>
@@ -200,8 +199,7 @@ LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
 
 PositionHint ReadPositionUse(DirectCall call) {
   if (const auto use = ReadSynchronousPositionUse(call)) return {*use, {call.offset}};
-  const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
-  const bool is_ring_worker = name.ok() && name->starts_with("iou-");
+  const bool is_ring_worker = ReadThreadFile(call.thread_id, "comm").starts_with("iou-");
   const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
   const std::vector<RingEntry> entries = FindMatchingEntries(offsets, call);
   // A file that is registered with a ring needs no descriptor, so all may be of other handles.
@@ -347,11 +345,10 @@ bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode) {
 
 std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id) {
   constexpr std::string_view kLabel = "syscw: ";
-  const Result<std::string> text =
-      ReadFileContents(fmt::format("/proc/{0}/task/{0}/io", thread_id));
-  const size_t index = text.ok() ? text->find(kLabel) : std::string::npos;
+  const std::string text = ReadThreadFile(thread_id, "io");
+  const size_t index = text.find(kLabel);
   if (index == std::string::npos) return std::nullopt;
-  return std::strtoull(text->c_str() + index + kLabel.size(), nullptr, 10);
+  return std::strtoull(text.c_str() + index + kLabel.size(), nullptr, 10);
 }
 
 // A 32-bit program has other numbers, and its lseek has that of readv.
@@ -397,18 +394,6 @@ InodeLockUse ReadInodeLockUse(pid_t thread_id) {
     default:
       return InodeLockUse::kUnknown;
   }
-}
-
-std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
-  const std::string state = ReadSchedulerState(thread_id);
-  if (!state.empty() && !state.starts_with('R')) return ReaderState{.is_runnable = false};
-  const Result<std::string> statistics =
-      ReadFileContents(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
-  if (!state.empty() && statistics.ok()) {
-    return ReaderState{.cpu_time = std::strtoll(statistics->c_str(), nullptr, 10) * 1ns};
-  }
-  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.is_runnable = false};
-  return std::nullopt;
 }
 
 bool MayHoldLease(pid_t thread_id) {

@@ -25,7 +25,6 @@ InodeLockUse ReadInodeLockUse(pid_t thread_id);
 bool MayBeInRename(pid_t thread_id);
 // `call` may be asynchronous, so its thread may be in any other call.
 PositionHint ReadPositionUse(DirectCall call);
-std::optional<ReaderState> ReadReaderState(pid_t thread_id);
 // False if none of the thread's descriptors has a lease from F_SETLEASE.
 bool MayHoldLease(pid_t thread_id);
 

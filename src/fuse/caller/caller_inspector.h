@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "async/future.h"
 #include "base/units.h"
@@ -68,8 +69,9 @@ struct OffsetRequest {
 };
 
 struct ReaderState {
-  // Otherwise it sleeps, which a read call does not between taking the last page and the size.
-  bool is_runnable = true;
+  // False if it is in no read call, or if it sleeps, which such a call does not between taking the
+  // last page and the size.
+  bool may_be_reading = true;
   Duration cpu_time{};
 };
 
@@ -131,6 +133,10 @@ class CallerInspector {
   // Ends the wait for a read call. It is absent if /proc cannot be read.
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());
+  }
+  // Of all other processes. This reads /proc for each thread, and is absent if that fails.
+  virtual Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() {
+    return MakeReadyFuture(std::optional<std::vector<pid_t>>(std::in_place));
   }
 };
 

@@ -5,17 +5,14 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <csignal>
-
 #include "fuse/caller/caller_hints.h"
 #include "fuse/caller/caller_mounts.h"
+#include "fuse/caller/reader_threads.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
 
-bool LinuxCallerInspector::HasExited(pid_t thread_id) const {
-  return kill(thread_id, 0) != 0 && errno == ESRCH;
-}
+bool LinuxCallerInspector::HasExited(pid_t thread_id) const { return HasThreadExited(thread_id); }
 
 // A pidfd is readable once all threads of its process have exited. Unlike /proc, it cannot block.
 bool LinuxCallerInspector::HasProcessExited(pid_t process_id) const {
@@ -52,7 +49,7 @@ Future<std::optional<AppendCall>> LinuxCallerInspector::FindAppendCall(pid_t thr
 }
 
 Future<pid_t> LinuxCallerInspector::GetProcessId(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return ReadProcessId(thread_id).value_or(thread_id); });
+  return threads_.Submit([thread_id] { return ReadProcessId(thread_id); });
 }
 
 Future<std::optional<std::set<uint32_t>>> LinuxCallerInspector::GetGroups(pid_t thread_id,
@@ -92,6 +89,10 @@ Future<bool> LinuxCallerInspector::MayBeRenaming(pid_t thread_id) {
 
 Future<std::optional<ReaderState>> LinuxCallerInspector::GetReaderState(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadReaderState(thread_id); });
+}
+
+Future<std::optional<std::vector<pid_t>>> LinuxCallerInspector::ListRunnableThreads() {
+  return threads_.Submit(&ScanRunnableThreads);
 }
 
 }  // namespace hivefs

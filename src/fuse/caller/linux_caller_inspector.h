@@ -32,6 +32,7 @@ class LinuxCallerInspector final : public CallerInspector {
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
+  Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override;
 
  private:
   IsolatedThreadPool& threads_;

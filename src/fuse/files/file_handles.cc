@@ -88,16 +88,22 @@ Task<Status> FileHandles::AddHandle(KernelNodeId id, OpenReply& reply, int flags
   const bool has_exact_position =
       HasExactDirectPosition(direct_io_mode_.kernel_minor_version, flags);
   reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, is_owned, has_exact_position);
+      !is_updated || ChooseDirectMode(file, handle, is_owned,
+                                      has_exact_position || direct_io_mode_.is_synchronous);
+  handle.is_sole_writer = handle.WritesDirectly() && is_owned && !handle.is_readable &&
+                          !handle.appends && direct_io_mode_.is_synchronous;
+  // Without a writer on this host, the drop of a padded page is rare. So it may be expensive.
+  handle.is_tracked = (is_writable || file.HasHandle(&Handle::is_writable)) &&
+                      !file.HasHandle(&Handle::is_sole_writer);
+  handle.is_open = true;
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
+  if (handle.IsTrackedReader() && !inodes_.TracksReaders(id))
+    device_.InvalidateAttributes(id.value);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) {
     file.pages().AssumePadding(file.kernel_size().min());
-    if (!inodes_.TracksReaders(id)) device_.InvalidateAttributes(id.value);
     updater_.readers().Add(*node, reply.handle, thread_id);
   }
-  handle.opener_id = thread_id;
-  file.SetHandle(reply.handle.value, handle);
   if (handle.WritesPages()) co_await FileUpdater::WaitForSizeStore(node);
   while (node->delays_opens && handle.is_readable) co_await node->changed.Wait();
   if (inodes_.IsRetired(node->id) || (is_executable && !is_updated))
@@ -112,10 +118,10 @@ Task<> FileHandles::CloseHandle(KernelNodeId id, FileHandleId handle) {
   parts_.mappings.writeback_errors().RemoveHandle(handle);
   if (const KernelFileInodePointer node = inodes_.Find(id)) {
     // A killed caller's direct write may have dropped the padded page without a request.
-    if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(id);
+    if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(*node);
     node->file.RemoveHandle(handle.value);
     if (node->file.handles().empty()) inodes_.RecordLastClose(id);
-    updater_.readers().RemoveHandle(id, handle);
+    updater_.readers().RemoveHandle(*node, handle);
     updater_.RunActions(node);
   }
   co_await filesystem_.Release(handle);

@@ -46,7 +46,8 @@ Task<Status> FileReply::SendAttributes(AttributeReply reply, FileHandleId handle
                                        bool has_verified_permissions) {
   FileSizes& sizes = files_.sizes();
   const FileCall call = request_.GetCall(handle);
-  const bool has_waited = HIVEFS_CO_TRY(co_await sizes.UpdateSize(call));
+  bool has_waited = co_await files_.reads().PaceReader(call);
+  has_waited |= HIVEFS_CO_TRY(co_await sizes.UpdateSize(call));
   if (has_waited) reply.valid_until = {};
   // A write or a change of the size has made the kernel discard each reply with the permissions.
   if (!has_verified_permissions) {

@@ -122,7 +122,7 @@ Task<> FileSizes::AssignSize(FileCall call, AttributeReply& reply, bool is_trunc
     if (inodes_.IsRetired(node->id)) RecordRemoteChange(node->inode, size, /*is_rewritten=*/false);
     node->RevokeFill(/*shrinks=*/true);
     file.RecordChange({}, size);
-    updater_.readers().RecordForcedDrop(node->id);
+    updater_.readers().RecordForcedDrop(*node);
   } else if (!file.handles().empty()) {
     while (!file.GetKnownSize()) {
       if (!co_await updater_.Update(node, /*fill_deadline=*/GetTime())) break;

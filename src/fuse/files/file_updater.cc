@@ -133,10 +133,10 @@ Future<> FileUpdater::StartDrop(const KernelFileInodePointer& node, std::vector<
   if (is_stopped_) return finished.GetFuture();
   tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
     node->file.pages().BeginDrop();
-    readers_.RecordForcedDrop(node->id);
+    readers_.RecordForcedDrop(*node);
     co_await InvalidatePages(*node, ranges);
     node->file.pages().EndDrop();
-    readers_.RecordForcedDrop(node->id);
+    readers_.RecordForcedDrop(*node);
     finished.SetValue();
   });
   return finished.GetFuture();
@@ -231,7 +231,7 @@ Task<> FileUpdater::FinishUncachedChange(KernelFileInodePointer node, FileRange 
 Task<> FileUpdater::RaiseSize(KernelFileInodePointer node, Action action) {
   // A killed append may have copied into a reader's last page, and sent no request.
   if (node->file.HasHandle(&KernelFile::Handle::AppendsToPages)) {
-    readers_.RecordForcedDrop(node->id);
+    readers_.RecordForcedDrop(*node);
   }
   co_await WaitForReaders(*node);
   if (action.may_have_size) {
@@ -271,7 +271,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(KernelFileInodePointer node
     RunActions(node);
     result = co_await probe;
   }
-  readers_.RecordForcedDrop(node->id);
+  readers_.RecordForcedDrop(*node);
   node->is_unreachable = !result->has_value();
   co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
 }

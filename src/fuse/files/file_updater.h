@@ -29,7 +29,7 @@ class FileUpdater {
   PaddedPageReaders& readers() { return readers_; }
   // Waits until no read call has a dropped padded page, whose zeros a higher size would expose.
   Task<> WaitForReaders(KernelFileInode& node) {
-    if (node.blocked_invalidation_count > 0) readers_.RecordForcedDrop(node.id);
+    if (node.blocked_invalidation_count > 0) readers_.RecordForcedDrop(node);
     return readers_.Wait(node);
   }
 

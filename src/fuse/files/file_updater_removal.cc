@@ -18,7 +18,7 @@ using enum NodeAccess::PageState;
 
 std::optional<FileHandleId> FindPageReader(const KernelFile& file) {
   for (const auto& [id, handle] : file.handles()) {
-    if (handle.opener_id && handle.is_readable) return FileHandleId{id};
+    if (handle.is_open && handle.is_readable) return FileHandleId{id};
   }
   return std::nullopt;
 }
@@ -61,7 +61,7 @@ Task<> FileUpdater::RemovePages(KernelFileInodePointer node, Action action) {
       !file.pages().padded_page()) {
     readers_.RecordEviction(node->id);
   } else {
-    readers_.RecordForcedDrop(node->id);
+    readers_.RecordForcedDrop(*node);
   }
 }
 
@@ -80,7 +80,7 @@ Task<> FileUpdater::InvalidateValidPages(KernelFileInodePointer node, FileRange 
       co_await invalidation;
       node->file.pages().EndDrop();
       --node->blocked_invalidation_count;
-      readers_.RecordForcedDrop(node->id);
+      readers_.RecordForcedDrop(*node);
     });
   }
   ranges = ExcludeRange(ranges, *locked_page);

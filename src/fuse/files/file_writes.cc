@@ -29,7 +29,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirect) {
     // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
-    updater_.readers().RecordForcedDrop(call.node);
+    updater_.readers().RecordForcedDrop(*node);
     if (write.holds_lock) locked_request.emplace(file);
   }
   bool is_answered = false;
@@ -229,7 +229,7 @@ Task<> FileWrites::FinishWrite(WriteCall& write) {
     }
     // A direct write whose caller is killed can drop the padded page and send no request.
     if (file.HasHandle(&Handle::WritesDirectly)) {
-      updater_.readers().RecordForcedDrop(node->id);
+      updater_.readers().RecordForcedDrop(*node);
     }
     if (extends) co_await updater_.WaitForReaders(*node);
   }

@@ -201,7 +201,7 @@ class KernelFileInodeTable {
   }
   // True if the kernel must not cache the node's attributes, so that each read call beyond the size
   // sends a GETATTR request.
-  bool TracksReaders(KernelNodeId node) const { return HasHandle(node, &Handle::IsOpenPageReader); }
+  bool TracksReaders(KernelNodeId node) const { return HasHandle(node, &Handle::IsTrackedReader); }
 
  private:
   using Handle = KernelFile::Handle;

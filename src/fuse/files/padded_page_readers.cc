@@ -6,8 +6,15 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kMaxProbeInterval = 16ms;
+constexpr Duration kThreadProbeInterval = 4ms;
 // Far more than a read call uses between taking its pages and the size.
 constexpr Duration kMaxCpuTime = 10ms;
+// A probe can wait for an execve, which can wait for the caller of the mount's request.
+constexpr Duration kProbeTimeout = 100ms;
+constexpr int kPauseFactor = 4;
+constexpr Duration kMaxPause = 100ms;
+
+using Handle = KernelFile::Handle;
 
 // An append at an outdated size copies its bytes also into a page without padding.
 bool MayHavePaddedPage(KernelFileInode& node) {
@@ -17,7 +24,10 @@ bool MayHavePaddedPage(KernelFileInode& node) {
 }  // namespace
 
 void PaddedPageReaders::Add(KernelFileInode& node, FileHandleId handle, pid_t thread_id) {
-  FindOrAddReader(node, handle, thread_id);
+  const auto found = node.file.handles().find(handle.value);
+  const bool is_untracked = found != node.file.handles().end() && found->second.IsUntrackedReader();
+  FindOrAddReader(node, is_untracked ? FileHandleId() : handle,
+                  is_untracked ? kAnyThread : thread_id);
 }
 
 void PaddedPageReaders::AddPageReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id) {
@@ -33,8 +43,9 @@ PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(KernelFileInode& n
   });
   if (reader == readers.end()) {
     if (readers.size() == readers.capacity()) {
-      std::erase_if(readers,
-                    [&](const Reader& each) { return inspector_.HasExited(each.thread_id); });
+      std::erase_if(readers, [&](const Reader& each) {
+        return each.thread_id != kAnyThread && inspector_.HasExited(each.thread_id);
+      });
       readers.reserve(2 * readers.size());
     }
     reader = readers.insert(readers.end(), {.handle = handle, .thread_id = thread_id});
@@ -78,10 +89,13 @@ void PaddedPageReaders::AwaitReader(Reader& reader) {
   if (reader.has_new_reply) RestartProbes(reader);
 }
 
-void PaddedPageReaders::RemoveHandle(KernelNodeId node, FileHandleId handle) {
-  const auto found = readers_.find(node);
+void PaddedPageReaders::RemoveHandle(KernelFileInode& node, FileHandleId handle) {
+  const auto found = readers_.find(node.id);
   if (found == readers_.end()) return;
-  std::erase_if(found->second, [handle](const Reader& reader) { return reader.handle == handle; });
+  const bool has_untracked_reader = node.file.HasHandle(&Handle::IsUntrackedReader);
+  std::erase_if(found->second, [&](const Reader& reader) {
+    return reader.thread_id == kAnyThread ? !has_untracked_reader : reader.handle == handle;
+  });
   if (found->second.empty()) readers_.erase(found);
   released_.NotifyAll();
 }
@@ -90,8 +104,10 @@ void PaddedPageReaders::RecordPaddedPage(KernelNodeId node) {
   ChangePageUse(node, PageUse::kNone, PageUse::kMayHaveCachedPage);
 }
 
-void PaddedPageReaders::RecordForcedDrop(KernelNodeId node) {
-  for (Reader& reader : GetReaders(node)) {
+void PaddedPageReaders::RecordForcedDrop(KernelFileInode& node) {
+  // An unknown thread may have started a call at any time.
+  if (node.file.HasHandle(&Handle::IsUntrackedReader)) FindOrAddReader(node, {}, kAnyThread);
+  for (Reader& reader : GetReaders(node.id)) {
     if (reader.page_use != PageUse::kNone) AwaitReader(reader);
   }
 }
@@ -120,22 +136,71 @@ Task<> PaddedPageReaders::Wait(KernelFileInode& node) {
   for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxProbeInterval)) {
     std::vector<Reader> awaited;
     std::ranges::copy_if(GetReaders(node.id), std::back_inserter(awaited), is_awaited);
-    for (const Reader& reader : awaited) co_await ProbeReader(node, reader);
+    for (const Reader& reader : awaited) {
+      co_await (reader.thread_id == kAnyThread ? ProbeAllThreads(node, reader.version)
+                                               : ProbeReader(node, reader));
+    }
     if (std::ranges::none_of(GetReaders(node.id), is_awaited)) break;
     co_await AwaitFor(interval, released_.Wait());
   }
 }
 
+Task<bool> PaddedPageReaders::HasLeftCall(pid_t thread_id,
+                                          std::optional<Duration>& initial_cpu_time) {
+  const auto result = co_await AwaitFor(kProbeTimeout, inspector_.GetReaderState(thread_id));
+  // If the probe has failed, the next one repeats it.
+  if (!result || !*result) co_return false;
+  const auto [may_be_reading, cpu_time] = **result;
+  if (!initial_cpu_time) initial_cpu_time = cpu_time;
+  co_return !may_be_reading || cpu_time > *initial_cpu_time + kMaxCpuTime;
+}
+
 Task<> PaddedPageReaders::ProbeReader(KernelFileInode& node, Reader probed) {
-  const std::optional<ReaderState> state = co_await inspector_.GetReaderState(probed.thread_id);
+  const bool has_left_call = co_await HasLeftCall(probed.thread_id, probed.initial_cpu_time);
   const std::span<Reader> readers = GetReaders(node.id);
   const auto reader = std::ranges::find(readers, probed.version, &Reader::version);
-  // If the probe has failed, the next one repeats it.
-  if (reader == readers.end() || !state) co_return;
-  if (!reader->initial_cpu_time) reader->initial_cpu_time = state->cpu_time;
-  if (state->is_runnable && state->cpu_time <= *reader->initial_cpu_time + kMaxCpuTime) co_return;
+  if (reader == readers.end()) co_return;
+  if (!reader->initial_cpu_time) reader->initial_cpu_time = probed.initial_cpu_time;
+  if (!has_left_call) co_return;
   reader->may_lock_page &= reader->has_new_reply;
   ReleaseReader(node, *reader);
+}
+
+Task<> PaddedPageReaders::ProbeAllThreads(KernelFileInode& node, uint64_t version) {
+  const TimePoint start_time = GetTime();
+  const std::optional<std::vector<pid_t>> thread_ids = co_await inspector_.ListRunnableThreads();
+  if (!thread_ids) co_return;
+  const auto find_reader = [&]() -> Reader* {
+    const std::span<Reader> readers = GetReaders(node.id);
+    const auto reader = std::ranges::find(readers, version, &Reader::version);
+    return reader != readers.end() ? &*reader : nullptr;
+  };
+  const auto wait_for_thread = [&](pid_t thread_id) -> Task<> {
+    std::optional<Duration> initial_cpu_time;
+    while (find_reader() != nullptr) {
+      if (co_await HasLeftCall(thread_id, initial_cpu_time)) break;
+      co_await SleepFor(kThreadProbeInterval);
+    }
+  };
+  std::vector<Task<>> waits;
+  waits.reserve(thread_ids->size());
+  for (const pid_t thread_id : *thread_ids) waits.push_back(wait_for_thread(thread_id));
+  co_await AwaitAll(std::move(waits));
+  if (Reader* reader = find_reader()) {
+    reader->pause_end = GetTime() + std::min(kPauseFactor * (GetTime() - start_time), kMaxPause);
+    ReleaseReader(node, *reader);
+  }
+}
+
+Task<bool> PaddedPageReaders::PaceReader(KernelFileInode& node, pid_t thread_id) {
+  const std::span<Reader> readers = GetReaders(node.id);
+  const auto reader = std::ranges::find(readers, kAnyThread, &Reader::thread_id);
+  if (reader == readers.end() || GetTime() >= reader->pause_end ||
+      !node.file.HasHandle(&Handle::is_sole_writer) || node.file.IsUnconfirmedThread(thread_id)) {
+    co_return false;
+  }
+  co_await SleepFor(reader->pause_end - GetTime());
+  co_return true;
 }
 
 }  // namespace hivefs

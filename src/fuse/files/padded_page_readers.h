@@ -10,6 +10,9 @@ namespace hivefs {
 // between, nothing shows that the call still has it. So the size does not grow until each caller
 // that may have that page has sent another request, closed its handle, or left the call. A thread
 // stays known until that close, because its sendfile of a cached page sends no request.
+//
+// Any thread may read through an untracked handle without a request. One entry stands for all of
+// them, and its probe covers each runnable thread of the machine.
 class PaddedPageReaders {
  public:
   explicit PaddedPageReaders(CallerInspector& inspector) : inspector_(inspector) {}
@@ -20,18 +23,23 @@ class PaddedPageReaders {
   void AddPageReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
   // The thread has sent a request for which it waits, so it has no page.
   void ReleaseThread(KernelFileInode& node, pid_t thread_id);
-  void RemoveHandle(KernelNodeId node, FileHandleId handle);
+  void RemoveHandle(KernelFileInode& node, FileHandleId handle);
 
   void RecordPaddedPage(KernelNodeId node);
   // The padded page may have been dropped although a call was using it.
-  void RecordForcedDrop(KernelNodeId node);
+  void RecordForcedDrop(KernelFileInode& node);
   // The padded page is gone, and no call was using it.
   void RecordEviction(KernelNodeId node);
   Task<> Wait(KernelFileInode& node);
   // Also waits until the callers of the answered READ requests have unlocked their pages.
   Task<> WaitForPageLocks(KernelFileInode& node);
+  // Delays a read call after a probe of all threads, because that call causes the next such probe.
+  // So `tail -f` costs a direct writer a fraction of its time. Returns true if it has waited.
+  Task<bool> PaceReader(KernelFileInode& node, pid_t thread_id);
 
  private:
+  static constexpr pid_t kAnyThread = -1;
+
   enum class PageUse : uint8_t { kNone, kMayHaveCachedPage, kMayHaveDroppedPage };
 
   struct Reader {
@@ -42,6 +50,7 @@ class PaddedPageReaders {
     bool has_new_reply = false;  // Since `version` changed.
     uint64_t version = 0;        // Unique. It changes when an earlier probe no longer applies.
     std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
+    TimePoint pause_end;                       // For PaceReader.
   };
 
   Reader& FindOrAddReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
@@ -51,6 +60,10 @@ class PaddedPageReaders {
   void RestartProbes(Reader& reader);
   void AwaitReader(Reader& reader);
   Task<> ProbeReader(KernelFileInode& node, Reader probed);
+  Task<> ProbeAllThreads(KernelFileInode& node, uint64_t version);
+  // Returns true if the thread has no page that was dropped before the first call with
+  // `initial_cpu_time`.
+  Task<bool> HasLeftCall(pid_t thread_id, std::optional<Duration>& initial_cpu_time);
 
   CallerInspector& inspector_;
   absl::flat_hash_map<KernelNodeId, std::vector<Reader>> readers_;

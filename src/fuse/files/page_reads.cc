@@ -21,6 +21,12 @@ void PageReads::RecordReader(const FileCall& call) {
   updater_.readers().Add(*node, call.handle, call.thread_id);
 }
 
+Task<bool> PageReads::PaceReader(FileCall call) {
+  const KernelFileInodePointer node = inodes_.Find(call.node);
+  if (!node || !call.handle) co_return false;
+  co_return co_await updater_.readers().PaceReader(*node, call.thread_id);
+}
+
 Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
   const KernelFileInodePointer node = inodes_.Find(call.node);
   if (!node || !call.handle) co_return Status::FromErrno(EBADF);
@@ -58,7 +64,7 @@ Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
         node->has_surplus_pages |=
             node->was_truncated && GetPageRange(range.end - 1).begin >= file.kernel_size().min();
         // The thread that lowered the size may still be dropping pages.
-        if (ticket || file.MayBeTruncatingPages()) readers.RecordForcedDrop(call.node);
+        if (ticket || file.MayBeTruncatingPages()) readers.RecordForcedDrop(*node);
       }
       // For a partial page, the kernel would first zero all of it, also if it is still mapped.
       const FileRange padding = GetPaddingRange(data_end);

@@ -21,6 +21,8 @@ class PageReads {
 
   // Records the caller of a GETATTR request, which may be part of a read call.
   void RecordReader(const FileCall& call);
+  // PaddedPageReaders::PaceReader, if `call` is the GETATTR of a read call.
+  Task<bool> PaceReader(FileCall call);
 
   Filesystem& filesystem_;
   FuseDevice& device_;

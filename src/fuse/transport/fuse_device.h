@@ -3,6 +3,7 @@
 #include <sys/types.h>
 #include <sys/uio.h>
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -17,10 +18,18 @@ namespace hivefs {
 // Unless stated otherwise, methods are called on the main loop, and do not block it.
 class FuseDevice {
  public:
+  static constexpr size_t kMaxReadThreadCount = 4;
+
   virtual ~FuseDevice() = default;
 
-  // Like readv(2) of a non-blocking /dev/fuse.
+  // Like readv(2) of a non-blocking /dev/fuse. Thread-safe.
   virtual ssize_t ReadMessage(std::span<const iovec> segments) = 0;
+  // True if ReadMessage would not fail with EAGAIN.
+  virtual bool IsReadable() { return false; }
+  // Runs `read`, which calls ReadMessage, on another thread. It follows a true IsReadable.
+  virtual Future<> RunOnReadThread(std::function<void()> /*read*/) {
+    return MakeReadyFuture(Unit());
+  }
   // Follows EAGAIN from ReadMessage. It may complete spuriously.
   virtual Future<> WaitUntilReadable() = 0;
   // Like writev(2), for a reply or for a notification that takes no kernel lock. Thread-safe.

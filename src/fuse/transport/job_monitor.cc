@@ -35,7 +35,7 @@ bool JobMonitor::HasRunnableJob(JobId last_job) {
   lock.Unlock();
   return std::ranges::any_of(jobs, [](const auto& job) {
     const std::optional<pid_t>& thread_id = job.second;
-    return !thread_id || !ReadSchedulerState(*thread_id).starts_with('D');
+    return !thread_id || !ThreadStatus(*thread_id).GetField("State").starts_with('D');
   });
 }
 

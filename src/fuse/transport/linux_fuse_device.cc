@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 
 #include <array>
 
@@ -27,6 +28,7 @@ Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
 
 void LinuxFuseDevice::Detach() {
   relay_.Stop();
+  read_threads_.Stop();
   notifier_threads_.Stop();
   access_threads_.Stop();
   node_access_.Detach();
@@ -37,6 +39,18 @@ void LinuxFuseDevice::Detach() {
 
 ssize_t LinuxFuseDevice::ReadMessage(std::span<const iovec> segments) {
   return readv(descriptor_, segments.data(), static_cast<int>(segments.size()));
+}
+
+bool LinuxFuseDevice::IsReadable() {
+  pollfd state{.fd = descriptor_, .events = POLLIN};
+  return poll(&state, 1, 0) != 0;
+}
+
+Future<> LinuxFuseDevice::RunOnReadThread(std::function<void()> read) {
+  return read_threads_.Submit([read = std::move(read)] {
+    read();
+    return Unit();
+  });
 }
 
 ssize_t LinuxFuseDevice::WriteMessage(std::span<const iovec> segments) {

@@ -29,6 +29,8 @@ class LinuxFuseDevice final : public FuseDevice {
   }
 
   ssize_t ReadMessage(std::span<const iovec> segments) override;
+  bool IsReadable() override;
+  Future<> RunOnReadThread(std::function<void()> read) override;
   Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
@@ -48,6 +50,7 @@ class LinuxFuseDevice final : public FuseDevice {
   IsolatedThreadPool access_threads_{"fuse-access", 16};  // Detach ends its jobs.
   LinuxNodeAccess node_access_{access_threads_};
   LinuxCallerInspector caller_inspector_{access_threads_};
+  ThreadPool read_threads_{"fuse-reader", kMaxReadThreadCount};
   JobMonitor notifier_jobs_;
   IsolatedThreadPool notifier_threads_{"fuse-notifier", 16};
 };

@@ -53,6 +53,9 @@ class Connection {
 
   // The mount's side. INTERRUPT and FORGET overtake other requests.
   std::optional<std::string> TakeMessage();
+  bool HasMessage() const {
+    return !interrupts_.empty() || !forgets_.empty() || !unread_requests_.empty();
+  }
   Future<> WaitForMessage() { return has_message_.Wait(); }
   // Returns false if no request awaits the reply.
   bool ReceiveReply(const fuse_out_header& header, std::string body);

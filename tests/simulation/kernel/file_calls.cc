@@ -48,19 +48,12 @@ Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint
 
 Task<Result<std::string>> ReadCached(const Process& process, File& file, uint64_t offset,
                                      size_t length) {
-  const uint64_t end = offset + length;
   const auto reader = MarkPageReader(process);
-  if (process.kernel.HasCapability(FUSE_AUTO_INVAL_DATA) || end > file.inode.attributes.size) {
+  if (process.kernel.HasCapability(FUSE_AUTO_INVAL_DATA) ||
+      offset + length > file.inode.attributes.size) {
     HIVEFS_CO_TRY(co_await GetAttributes(process, file.inode, kSizeAttribute, &file));
   }
-  std::string bytes;
-  while (bytes.size() < length) {
-    const auto batch = co_await ReadPageBatch(process, file, offset + bytes.size(), end);
-    if (!batch.ok() && bytes.empty()) co_return batch;
-    if (!batch.ok() || batch->empty()) break;
-    bytes += *batch;
-  }
-  co_return bytes;
+  co_return co_await SendFile(process, file, offset, length);
 }
 
 Task<Status> SendWrite(const Process& process, File& file, uint64_t offset, std::string bytes) {
@@ -168,6 +161,20 @@ Task<Result<std::shared_ptr<Page>>> HandlePageFault(const Process& process, File
 }
 
 }  // namespace
+
+Task<Result<std::string>> SendFile(const Process& process, File& file, uint64_t offset,
+                                   size_t length) {
+  const auto reader = MarkPageReader(process);
+  std::string bytes;
+  while (bytes.size() < length) {
+    const auto batch =
+        co_await ReadPageBatch(process, file, offset + bytes.size(), offset + length);
+    if (!batch.ok() && bytes.empty()) co_return batch;
+    if (!batch.ok() || batch->empty()) break;
+    bytes += *batch;
+  }
+  co_return bytes;
+}
 
 Task<Result<std::string>> ReadFile(const Process& process, File& file, uint64_t offset,
                                    size_t length) {

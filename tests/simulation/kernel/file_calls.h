@@ -10,6 +10,9 @@ enum class LockKind : uint8_t { kFlock, kProcess, kOpenFile };
 
 Task<Result<std::string>> ReadFile(const Process& process, File& file, uint64_t offset,
                                    size_t length);
+// Returns the bytes that sendfile(2) takes from the pages. It does not refresh the size.
+Task<Result<std::string>> SendFile(const Process& process, File& file, uint64_t offset,
+                                   size_t length);
 // Returns the number of bytes written. O_APPEND overrides `offset`.
 Task<Result<size_t>> WriteFile(const Process& process, File& file, uint64_t offset,
                                std::string bytes);

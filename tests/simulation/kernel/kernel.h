@@ -23,6 +23,7 @@ struct KernelOptions {
   LatencyModel preemption_time;
   double race_probability = 0;  // For Kernel::WidenRace.
   uint64_t readahead_page_count = 32;
+  size_t min_large_write_bytes = SIZE_MAX;  // With 0, the reads of any requests overlap.
   Duration reclaim_interval = 24h;  // The longest time between two evictions of cached objects.
 };
 

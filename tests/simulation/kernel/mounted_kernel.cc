@@ -22,7 +22,8 @@ Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
       {.prefetches_pages = false,
        .max_unanswered_write_bytes = 16 * kMiB,
        .position_advance = device.kernel().IsAtLeast({7, 0}) ? PositionAdvance::kIfSynchronous
-                                                             : PositionAdvance::kNever});
+                                                             : PositionAdvance::kNever,
+       .min_large_write_bytes = options_.min_large_write_bytes});
   const bool is_connected = (co_await session.Start()).ok();
   HIVEFS_CHECK(is_connected);
   kernel_ = &device.kernel();

@@ -60,9 +60,15 @@ Future<LookupPurpose> SimulatedCallerInspector::GetLookupPurpose(
 // The workloads sleep between their calls.
 Future<std::optional<ReaderState>> SimulatedCallerInspector::GetReaderState(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
-    co_return ReaderState{.is_runnable = kernel_.page_reader_ids.contains(thread_id) &&
-                                         !kernel_.connection.AwaitsReply(thread_id) &&
-                                         !kernel_.page_waiter_ids.contains(thread_id)};
+    co_return ReaderState{.may_be_reading = kernel_.page_reader_ids.contains(thread_id) &&
+                                            !kernel_.connection.AwaitsReply(thread_id) &&
+                                            !kernel_.page_waiter_ids.contains(thread_id)};
+  });
+}
+
+Future<std::optional<std::vector<pid_t>>> SimulatedCallerInspector::ListRunnableThreads() {
+  return kernel_.RunMountThread([this]() -> Task<std::optional<std::vector<pid_t>>> {
+    co_return std::vector(kernel_.page_reader_ids.begin(), kernel_.page_reader_ids.end());
   });
 }
 

@@ -44,6 +44,15 @@ ssize_t SimulatedFuseDevice::ReadMessage(std::span<const iovec> segments) {
   return std::ssize(*message);
 }
 
+Future<> SimulatedFuseDevice::RunOnReadThread(std::function<void()> read) {
+  return kernel_.RunMountThread([this, read = std::move(read)]() -> Task<Unit> {
+    co_await SleepFor(kernel_.random.GenerateDuration(0s, 50us));
+    read();
+    co_await SleepFor(kernel_.random.GenerateDuration(0s, 300us));
+    co_return Unit();
+  });
+}
+
 ssize_t SimulatedFuseDevice::WriteMessage(std::span<const iovec> segments) {
   std::string message;
   for (const iovec& segment : segments) {

@@ -17,6 +17,8 @@ class SimulatedFuseDevice final : public FuseDevice {
   NodeAccess& GetNodeAccess() override { return node_access_; }
   CallerInspector& GetCallerInspector() override { return caller_inspector_; }
   ssize_t ReadMessage(std::span<const iovec> segments) override;
+  bool IsReadable() override { return kernel_.connection.HasMessage(); }
+  Future<> RunOnReadThread(std::function<void()> read) override;
   Future<> WaitUntilReadable() override { return kernel_.connection.WaitForMessage(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;

@@ -27,6 +27,12 @@ Future<Status> UserProcess::Start(Kernel& kernel, UserProcessOptions options, Pr
   return result.GetFuture();
 }
 
+Future<Status> UserProcess::StartThread(File& file, Program program) {
+  return Start(process_.kernel, {.credentials = options_.credentials},
+               [reference = file.shared_from_this(),
+                program = std::move(program)](UserProcess& thread) { return program(thread); });
+}
+
 void UserProcess::SendSignal(bool is_fatal) {
   spdlog::debug("{} {}: {}", process_.kernel.host_name, id_, is_fatal ? "SIGKILL" : "SIGUSR1");
   process_.has_signal = true;

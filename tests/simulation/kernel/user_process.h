@@ -26,6 +26,9 @@ class UserProcess {
   // Runs `program` and then exits. The result is ENOTCONN if the kernel is destroyed first.
   static Future<Status> Start(Kernel& kernel, UserProcessOptions options, Program program);
 
+  // Runs `program` in a new thread, which gets no signal and keeps `file` open.
+  Future<Status> StartThread(File& file, Program program);
+
   bool IsKilled() const { return process_.is_killed; }
   const Credentials& credentials() const { return process_.credentials; }
   void SendSignal(bool is_fatal);

@@ -77,7 +77,7 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     FileUpdater updater(mount.filesystem(), device);
     const auto node = std::make_shared<KernelFileInode>(KernelNodeId{2}, InodeId{2},
                                                         KernelFile(KernelFile::Summary{kOldSize}));
-    node->file.SetHandle(kHandle.value, {.opener_id = kThreadId});
+    node->file.SetHandle(kHandle.value, {.is_open = true, .is_tracked = true});
     node->has_surplus_pages = true;
     node->file.pages().BeginRead(GetPageRange(0));
     node->file.pages().EndRead(GetPageRange(0), kOldSize);
@@ -88,7 +88,7 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kOldSize);
 
-    device.inspector.reader_state.is_runnable = false;
+    device.inspector.reader_state.may_be_reading = false;
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
     co_return Status();

@@ -13,7 +13,14 @@ struct FakeCallerInspector : CallerInspector {
     return MakeReadyFuture(state);
   }
 
+  Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override {
+    ++scan_count;
+    return MakeReadyFuture(runnable_ids);
+  }
+
   std::optional<ReaderState> state = ReaderState();
+  std::optional<std::vector<pid_t>> runnable_ids = std::vector{kThreadId};
+  int scan_count = 0;
 };
 
 class PaddedPageReadersTest : public SimulationTest {
@@ -24,7 +31,7 @@ class PaddedPageReadersTest : public SimulationTest {
   }
 
   void DropPageAndStartWait() {
-    readers_.RecordForcedDrop(node_.id);
+    readers_.RecordForcedDrop(node_);
     tasks_.Spawn(readers_.Wait(node_));
   }
   bool IsWaitingAfter(Duration duration) {
@@ -43,7 +50,7 @@ TEST_F(PaddedPageReadersTest, WaitsUntilADescheduledReaderLeavesItsCall) {
   DropPageAndStartWait();
   readers_.RecordEviction(node_.id);  // Of a later page.
   EXPECT_TRUE(IsWaitingAfter(60s));
-  inspector_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.may_be_reading = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
@@ -52,7 +59,7 @@ TEST_F(PaddedPageReadersTest, WaitsForAThreadThatHasSentNoRequestSinceAnEarlierC
   readers_.ReleaseThread(node_, kThreadId);
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(60s));
-  readers_.RemoveHandle(node_.id, kHandle);
+  readers_.RemoveHandle(node_, kHandle);
   EXPECT_FALSE(IsWaitingAfter(1ms));
 }
 
@@ -61,7 +68,7 @@ TEST_F(PaddedPageReadersTest, ForgetsNoReaderAmongMany) {
   simulator_.RunFor(60s);
   constexpr FileHandleId kOtherHandle{2};
   for (pid_t id = 100; id < 2100; ++id) readers_.Add(node_, kOtherHandle, id);
-  readers_.RemoveHandle(node_.id, kOtherHandle);
+  readers_.RemoveHandle(node_, kOtherHandle);
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(60s));
 }
@@ -76,7 +83,7 @@ TEST_F(PaddedPageReadersTest, WaitsUntilTheCallerOfAReadRequestHasUnlockedItsPag
 }
 
 TEST_F(PaddedPageReadersTest, WaitsForAReaderThatAwaitedAPageAtTheLastDrop) {
-  inspector_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.may_be_reading = false};
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
@@ -118,7 +125,7 @@ TEST_F(PaddedPageReadersTest, DropAfterALaterReplyExtendsTheWait) {
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(20ms));
   readers_.AddPageReader(node_, kHandle, kThreadId);
-  readers_.RecordForcedDrop(node_.id);
+  readers_.RecordForcedDrop(node_);
   inspector_.state = ReaderState{.cpu_time = 20ms};
   EXPECT_TRUE(IsWaitingAfter(1s));
 }
@@ -128,7 +135,7 @@ TEST_F(PaddedPageReadersTest, FailedProbesDoNotEndTheWait) {
   inspector_.state.reset();
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(60s));
-  inspector_.state = ReaderState{.is_runnable = false};
+  inspector_.state = ReaderState{.may_be_reading = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
@@ -137,6 +144,38 @@ TEST_F(PaddedPageReadersTest, DoesNotWaitAfterAnEviction) {
   readers_.RecordEviction(node_.id);
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
+}
+
+TEST_F(PaddedPageReadersTest, WaitsForAnUnknownThreadAfterEachDropBesideAnUntrackedHandle) {
+  node_.file.SetHandle(kHandle.value, {.is_open = true});
+  for (int drop = 0; drop < 2; ++drop) {
+    inspector_.state = ReaderState();
+    DropPageAndStartWait();
+    EXPECT_TRUE(IsWaitingAfter(60s));
+    inspector_.state = ReaderState{.may_be_reading = false};
+    EXPECT_FALSE(IsWaitingAfter(20ms));
+  }
+  EXPECT_EQ(inspector_.scan_count, 2);
+}
+
+TEST_F(PaddedPageReadersTest, FailedScansDoNotEndTheWait) {
+  node_.file.SetHandle(kHandle.value, {.is_open = true});
+  inspector_.runnable_ids.reset();
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(60s));
+  node_.file.RemoveHandle(kHandle.value);
+  readers_.RemoveHandle(node_, kHandle);
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+}
+
+TEST_F(PaddedPageReadersTest, ScansNoThreadsForATrackedHandleOrWithoutPadding) {
+  node_.file.SetHandle(kHandle.value, {.is_open = true, .is_tracked = true});
+  DropPageAndStartWait();
+  node_.file.SetHandle(2, {.is_open = true});
+  node_.file.pages().TakePaddedPage(kWholeFile);
+  DropPageAndStartWait();
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+  EXPECT_EQ(inspector_.scan_count, 0);
 }
 
 }  // namespace

@@ -84,10 +84,21 @@ class AppendWorkload final : public ProcessWorkload {
     const Reader reader{&job.host, context_.GenerateUniqueTime()};
     File* file = HIVEFS_CO_TRY(co_await job.process.Open(path_, O_RDONLY));
     std::string bytes;
-    // Like `tail -f`, it reads on after the end.
+    // Like `tail -f`, it reads on after the end. A thread pool makes each call in a new thread.
+    const bool has_thread_pool = random_.GenerateBool();
     for (uint64_t end_count = random_.GenerateBetween(1, 4); end_count > 0;) {
-      const std::string part = HIVEFS_CO_TRY(co_await job.process.Call(
-          fmt::format("read at {}", bytes.size()), ReadFile, *file, bytes.size(), 64 * kKiB));
+      const auto result = std::make_shared<std::string>();
+      const auto read = [file, result, offset = bytes.size()](UserProcess& thread) -> Task<Status> {
+        *result = HIVEFS_CO_TRY(co_await thread.Call(fmt::format("read at {}", offset), ReadFile,
+                                                     *file, offset, 64 * kKiB));
+        co_return Status();
+      };
+      if (has_thread_pool) {
+        HIVEFS_CO_TRY(co_await job.process.StartThread(*file, read));
+      } else {
+        HIVEFS_CO_TRY(co_await read(job.process));
+      }
+      const std::string& part = *result;
       bytes += part;
       if (part.empty()) --end_count;
       co_await SleepBriefly();

@@ -17,6 +17,7 @@ kernel_model::KernelOptions GenerateKernelOptions(SeededRandom& random, bool is_
                           .tail_maximum = is_fault_free ? 15ms : random.PickValue({30ms, 2500ms})},
       .race_probability = is_fault_free ? 0 : random.PickValue({0.0, 0.0, 0.25}),
       .readahead_page_count = random.PickValue<uint64_t>({0, 2, 32, 32}),
+      .min_large_write_bytes = random.PickValue<size_t>({0, 1, SIZE_MAX}),
       .reclaim_interval = random.PickValue<Duration>({30ms, 2s, 24h})};
 }
 
@@ -43,7 +44,7 @@ std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& co
         {kernel_model::CreatePageWorkload, kernel_model::CreatePageWorkload,
          kernel_model::CreateEntryWorkload, kernel_model::CreateEntryWorkload,
          kernel_model::CreatePermissionWorkload, kernel_model::CreateAppendWorkload,
-         kernel_model::CreateTransactionWorkload});
+         kernel_model::CreateGrowthWorkload, kernel_model::CreateTransactionWorkload});
     workloads.push_back(create(scenario, fmt::format("/kernel{}", workloads.size())));
   } while (random.GenerateBool(0.15));
   return workloads;

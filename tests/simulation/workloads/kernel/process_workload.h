@@ -70,6 +70,8 @@ std::unique_ptr<Workload> CreatePageWorkload(std::shared_ptr<Scenario> scenario,
                                              std::string directory);
 std::unique_ptr<Workload> CreateAppendWorkload(std::shared_ptr<Scenario> scenario,
                                                std::string directory);
+std::unique_ptr<Workload> CreateGrowthWorkload(std::shared_ptr<Scenario> scenario,
+                                               std::string directory);
 std::unique_ptr<Workload> CreateTransactionWorkload(std::shared_ptr<Scenario> scenario,
                                                     std::string directory);
 std::unique_ptr<Workload> CreateEntryWorkload(std::shared_ptr<Scenario> scenario,
