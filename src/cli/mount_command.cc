@@ -22,6 +22,7 @@
 #include "fuse/mount/position_probe.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
+#include "io/scheduler_slice.h"
 
 namespace hivefs {
 namespace {
@@ -252,6 +253,7 @@ Status RunMount(MountArguments& arguments) {
         Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
   }
   arguments.fuse.position_advance = ProbePositionAdvance();
+  RequestShortSchedulerSlice();
   const ExitWatchdog watchdog;
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
     return ServeMount(environment, arguments, config, options, watchdog);

@@ -104,6 +104,7 @@ Task<Status> Filesystem::Shutdown() {
   // The journal is synced first, because the hive may be unreachable.
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilAllDurable());
+  HIVEFS_CO_TRY(co_await host_->context.pipeline->journal().DisableMirror());
   HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
   HIVEFS_CO_TRY(co_await host_->ownership.ReleaseAll());
   HIVEFS_CO_TRY(co_await host_->locks.RemoveAllLocks());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cerrno>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -22,6 +23,11 @@ inline constexpr Duration kFullDiskRetryInterval = 500ms;
 inline bool IsDiskFull(const Status& status) {
   return status.ToErrno() == ENOSPC || status.ToErrno() == EDQUOT;
 }
+
+struct FileWrite {
+  uint64_t offset = 0;
+  Buffer data;
+};
 
 // An open file, usable from any loop. Operations start at once, run concurrently, and keep the file
 // and their buffers alive until they complete. Errors are kErrno and name the path.
@@ -46,6 +52,19 @@ class File {
   virtual Task<Status> WriteAndSync(uint64_t offset, BufferList data) {
     HIVEFS_CO_TRY(co_await Write(offset, std::move(data)));
     co_return co_await Sync();
+  }
+  // A Write for each of `writes`, then a Sync, and after its success `after_sync`, which may block
+  // and may run on another thread. All are one job, so the caller waits for the scheduler only
+  // once. It starts when awaited, and the file outlives the task.
+  virtual Task<Status> WriteAllAndSync(std::vector<FileWrite> writes,
+                                       std::function<void()> after_sync) {
+    for (const FileWrite& write : writes) {
+      BufferList data{write.data};
+      HIVEFS_CO_TRY(co_await Write(write.offset, std::move(data)));
+    }
+    HIVEFS_CO_TRY(co_await Sync());
+    after_sync();
+    co_return Status();
   }
   virtual Future<Status> Truncate(uint64_t size) = 0;
   // Reserves disk space and extends the file with zeros to at least `size`.

@@ -124,6 +124,20 @@ class LinuxFile final : public File {
     return promise.GetFuture();
   }
 
+  // A kernel worker completes each io_uring write and sync, and on busy cores waits for a tick.
+  Task<Status> WriteAllAndSync(std::vector<FileWrite> writes,
+                               std::function<void()> after_sync) override {
+    auto job = [file = file_, is_direct = is_direct_, writes = std::move(writes),
+                after_sync = std::move(after_sync)]() -> Status {
+      for (const auto& [offset, data] : writes)
+        HIVEFS_TRY(file->Write(offset, is_direct ? AlignSegments({data}) : BufferList{data}));
+      HIVEFS_TRY(file->Sync());
+      after_sync();
+      return {};
+    };
+    co_return co_await threads_.Submit(std::move(job));
+  }
+
   Future<Status> Truncate(uint64_t size) override {
     return threads_.Submit([file = file_, size] { return file->Truncate(size); });
   }

@@ -31,7 +31,7 @@ def test_a_new_journal_is_created_at_the_target_of_a_symlink(cluster, journal):
     target.parent.mkdir()
     cluster.start("host-0")
     assert journal.is_symlink()
-    assert target.stat().st_size == 8 * MIB
+    assert target.stat().st_size == 8 * MIB + MIB // 4  # With the mirror.
 
 
 @pytest.fixture

@@ -1,5 +1,7 @@
 """A journal with one block whose reads fail."""
 
+import time
+
 import pytest
 
 from harness.async_io import call_without_io_uring
@@ -67,6 +69,7 @@ def test_a_block_that_may_hold_the_last_entry_is_not_skipped(
     cluster = start_cluster(fault_injection=True, hosts=1)
     with open_while_partitioned(cluster, ["file"]) as descriptors:
         write_durably(descriptors["file"], b"content")
+        time.sleep(0.5)  # Until a superblock follows the entry, the mirror would replace its block.
     used_bytes = len((cluster.directory / "host-0/journal").read_bytes()[: 4 * MIB].rstrip(b"\0"))
     block = (used_bytes - 1) // 4096 + (position == "next")
     assert_start_names_block(cluster, tmp_path, monkeypatch, block)

@@ -42,6 +42,7 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, Journal
   const bool is_empty =
       recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
   JournalSuperblock superblock = file.superblock();
+  superblock.version = JournalVersion::kPlain;
   ++superblock.mount_epoch;
   // The original may have later records. Without its nonces, the shards find this copy outdated.
   if (origin.DiffersFrom(std::exchange(superblock.origin, origin)) || is_rolled_back) {
@@ -58,7 +59,7 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, Journal
   }
   superblock.write_limit = scan.end_position + kJournalWriteLimitStep;
   // After a process crash, the entries and the superblock that were read may not be durable yet.
-  HIVEFS_CO_TRY(co_await file.Sync());
+  HIVEFS_CO_TRY(co_await file.RestoreMirroredGroups());
   co_return co_await file.ReplaceSuperblocks(superblock);
 }
 
@@ -79,6 +80,19 @@ Task<Status> ApplySize(JournalFile& file, const JournalOptions& options) {
   spdlog::warn("journal {} keeps its size of {} bytes because it holds records", options.path,
                kJournalRingOffset + superblock.capacity);
   co_return Status();
+}
+
+// A journal works without a mirror, so a full disk prevents no mount.
+Task<Result<bool>> EnsureMirror(JournalFile& file, const std::string& path) {
+  const bool has_mirror = HIVEFS_CO_TRY(co_await file.HasMirror());
+  if (has_mirror) co_return true;
+  if (file.superblock().origin.has_marker_block != 0)  // A failure truncates.
+    HIVEFS_CO_TRY(co_await StoreMarkerState(file, /*has_marker_block=*/false));
+  const Status status = co_await file.CreateMirror();
+  if (status.ok()) co_return true;
+  if (!IsDiskFull(status)) co_return status;
+  spdlog::warn("journal {} syncs twice for each fsync: {}", path, status.message());
+  co_return false;
 }
 
 Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
@@ -114,6 +128,7 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   // A power cut must not bring the higher value back.
   if (is_rolled_back && fsync(descriptor->get()) != 0) co_return Status::FromErrno(errno, "fsync");
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
+  const bool has_mirror = HIVEFS_CO_TRY(co_await EnsureMirror(file, options.path));
   if (options.detects_copies && file.superblock().origin.has_marker_block == 0 &&
       AllocateMarkerBlock(options.path)) {
     HIVEFS_CO_TRY(co_await StoreMarkerState(file, /*has_marker_block=*/true));
@@ -121,7 +136,8 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   const auto& nonces = file.superblock().mount_nonces;
   scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));
   co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),
-                                          std::move(scan.recovery), std::move(descriptor));
+                                          std::move(scan.recovery), std::move(descriptor),
+                                          has_mirror);
 }
 
 }  // namespace

@@ -15,7 +15,8 @@ namespace hivefs {
 struct JournalOptions {
   std::string path;
   PoolId pool;
-  // The file size. An existing journal is resized only while it holds no records.
+  // The file size without the mirror. An existing journal is resized only while it holds no
+  // records.
   uint64_t size_bytes = kDefaultJournalBytes;
   // Reserve waits while this many appended bytes are not yet written.
   uint64_t max_buffered_bytes = 32 * kMiB;
@@ -103,6 +104,8 @@ class Journal {
   virtual void ReleaseBefore(uint64_t position) = 0;
   // Syncs all appends and the tail, so that the next Open finds no released record.
   virtual Task<Status> Checkpoint() = 0;
+  // Syncs all appends, and returns to the format that release 0.3.0 reads. Later syncs are slower.
+  virtual Task<Status> DisableMirror() = 0;
 
   // Whether some changes of this host will never commit, and no operator has acknowledged that. The
   // flag survives mounts and changes of the id. It is stored soon, at the latest by a Checkpoint.

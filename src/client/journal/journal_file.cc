@@ -102,7 +102,40 @@ Task<Status> JournalFile::LoadSuperblock() {
                         "recover the remaining records",
                         size, expected_size);
   }
+  co_return co_await LoadMirror();
+}
+
+Task<Status> JournalFile::LoadMirror() {
+  // A lost superblock may have been the first with that version.
+  if (superblock_.version != JournalVersion::kMirrored && !has_lost_slot_) co_return Status();
+  for (const uint64_t offset : {GetMirrorOffset(), GetMirrorOffset() + kJournalMirrorSlotSize}) {
+    const Result<Buffer> slot = co_await file_->Read(offset, kJournalMirrorSlotSize);
+    if (!slot.ok()) {
+      mirror_error_ = slot.status().WithContext(fmt::format(
+          "one of the blocks {} to {} is unreadable (see \"Unreadable journal\" in the runbook)",
+          offset / kDiskBlockSize, ((offset + kJournalMirrorSlotSize) / kDiskBlockSize) - 1));
+      if (slot.status().ToErrno() != EIO) co_return mirror_error_;
+    } else if (auto group = DecodeJournalMirrorSlot(*slot, superblock_)) {
+      mirrored_groups_.push_back(*std::move(group));
+    }
+  }
   co_return Status();
+}
+
+Task<Result<bool>> JournalFile::HasMirror() {
+  const uint64_t size = HIVEFS_CO_TRY(co_await file_->GetSize());
+  co_return size >= GetMirrorOffset() + kJournalMirrorSize;
+}
+
+Task<Status> JournalFile::CreateMirror() {
+  return ExtendWithZeros(GetMirrorOffset(), GetMirrorOffset() + kJournalMirrorSize);
+}
+
+Task<Status> JournalFile::RestoreMirroredGroups() {
+  std::vector<FileWrite> writes;
+  for (const auto& [position, blocks] : std::exchange(mirrored_groups_, {}))
+    AddRingWrites(position, blocks, writes);
+  return WriteAllAndSync(std::move(writes));
 }
 
 Task<Result<bool>> JournalFile::IsBlank() {
@@ -143,17 +176,38 @@ Task<Status> JournalFile::ExtendWithZeros(uint64_t old_size, uint64_t new_size) 
   co_return status.WithContext(fmt::format("cannot allocate a journal size of {} bytes", new_size));
 }
 
-Future<Status> JournalFile::WriteSuperblock(const JournalSuperblock& superblock) {
+void JournalFile::AddSuperblockWrite(const JournalSuperblock& superblock,
+                                     std::vector<FileWrite>& writes) {
   const uint64_t generation = superblock_.generation + 1;
   superblock_ = superblock;
   superblock_.generation = generation;
-  return file_->Write(generation % 2 * kJournalSlotSize, {EncodeJournalSlot(superblock_)});
+  writes.push_back({generation % 2 * kJournalSlotSize, EncodeJournalSlot(superblock_)});
+}
+
+void JournalFile::AddRingWrites(uint64_t position, Buffer blocks,
+                                std::vector<FileWrite>& writes) const {
+  for (uint64_t offset = position % superblock_.capacity; !blocks.empty(); offset = 0) {
+    writes.push_back({kJournalRingOffset + offset, blocks.Slice(0, superblock_.capacity - offset)});
+    blocks = blocks.Slice(writes.back().data.size());
+  }
+}
+
+void JournalFile::AddMirrorWrite(Buffer blocks, std::vector<FileWrite>& writes) {
+  HIVEFS_CHECK(blocks.size() <= kJournalMirrorSlotSize);
+  const uint64_t slot = mirror_write_count_++ % 2;
+  writes.push_back({GetMirrorOffset() + (slot * kJournalMirrorSlotSize), std::move(blocks)});
+}
+
+Task<Status> JournalFile::WriteAllAndSync(std::vector<FileWrite> writes,
+                                          std::function<void()> after_sync) {
+  return file_->WriteAllAndSync(std::move(writes), std::move(after_sync));
 }
 
 Task<Status> JournalFile::ReplaceSuperblocks(JournalSuperblock superblock) {
   for (int slot = 0; slot < 2; ++slot) {
-    HIVEFS_CO_TRY(co_await WriteSuperblock(superblock));
-    HIVEFS_CO_TRY(co_await file_->Sync());
+    std::vector<FileWrite> writes;
+    AddSuperblockWrite(superblock, writes);
+    HIVEFS_CO_TRY(co_await WriteAllAndSync(std::move(writes)));
   }
   co_return Status();
 }
@@ -173,24 +227,30 @@ Task<Result<Buffer>> JournalFile::ReadRing(uint64_t position, uint64_t size) con
   BufferList parts;
   for (const uint64_t end = position + size; position < end; position += parts.back().size()) {
     const uint64_t offset = position % superblock_.capacity;
-    const uint64_t length = std::min(end - position, superblock_.capacity - offset);
-    Buffer part = HIVEFS_CO_TRY(co_await file_->Read(kJournalRingOffset + offset, length));
-    if (part.size() != length) co_return Status(ErrorCode::kCorruption, "the journal is truncated");
+    uint64_t length = std::min(end - position, superblock_.capacity - offset);
+    Buffer part;
+    for (const auto& [start, blocks] : mirrored_groups_) {
+      if (start > position) {
+        length = std::min(length, start - position);
+      } else if (position - start < blocks.size()) {
+        part = blocks.Slice(position - start, end - position);
+      }
+    }
+    if (part.empty()) {
+      part = HIVEFS_CO_TRY(co_await file_->Read(kJournalRingOffset + offset, length));
+      if (part.size() != length)
+        co_return Status(ErrorCode::kCorruption, "the journal is truncated");
+    }
     parts.push_back(std::move(part));
   }
   co_return JoinBuffers(parts);
 }
 
-Task<Status> JournalFile::WriteRing(uint64_t position, Buffer blocks, bool is_durable) {
-  for (uint64_t offset = position % superblock_.capacity; !blocks.empty(); offset = 0) {
-    const Buffer part = blocks.Slice(0, superblock_.capacity - offset);
-    if (is_durable) {
-      HIVEFS_CO_TRY(co_await file_->WriteAndSync(kJournalRingOffset + offset, {part}));
-    } else {
-      HIVEFS_CO_TRY(co_await file_->Write(kJournalRingOffset + offset, {part}));
-    }
-    blocks = blocks.Slice(part.size());
-  }
+Task<Status> JournalFile::WriteRing(uint64_t position, Buffer blocks) {
+  std::vector<FileWrite> writes;
+  AddRingWrites(position, std::move(blocks), writes);
+  for (const FileWrite& write : writes)
+    HIVEFS_CO_TRY(co_await file_->Write(write.offset, {write.data}));
   co_return Status();
 }
 

@@ -11,13 +11,11 @@ namespace hivefs {
 namespace {
 
 constexpr std::string_view kMagic = "HIVEJRNL";
-constexpr uint64_t kFormatVersion = 1;
-constexpr size_t kFieldsOffset = kMagic.size() + sizeof(kFormatVersion);
 constexpr size_t kChecksumOffset = kDiskBlockSize - sizeof(uint32_t);
 
 // The structs are stored as they are in memory.
 static_assert(std::endian::native == std::endian::little);
-static_assert(sizeof(JournalSuperblock) == 4040 && sizeof(JournalEntryHeader) == 56 &&
+static_assert(sizeof(JournalSuperblock) == 4048 && sizeof(JournalEntryHeader) == 56 &&
               sizeof(JournalRecordLabel) == 32);
 
 template <typename T>
@@ -56,8 +54,7 @@ Buffer EncodeJournalSlot(const JournalSuperblock& superblock) {
   char* block = slot.data();
   std::memset(block, 0, kDiskBlockSize);
   std::ranges::copy(kMagic, block);
-  StoreValue(block + kMagic.size(), kFormatVersion);
-  StoreValue(block + kFieldsOffset, superblock);
+  StoreValue(block + kMagic.size(), superblock);
   StoreValue(block + kChecksumOffset, ComputeCrc32c({block, kChecksumOffset}));
   std::memcpy(block + kDiskBlockSize, block, kDiskBlockSize);
   return slot.Share();
@@ -69,13 +66,14 @@ Result<JournalSuperblock> DecodeJournalSuperblock(std::string_view block) {
           ComputeCrc32c(block.substr(0, kChecksumOffset))) {
     return Status(ErrorCode::kCorruption, "the superblock has a wrong magic number or checksum");
   }
-  if (const auto version = LoadValue<uint64_t>(block, kMagic.size()); version != kFormatVersion) {
+  const auto superblock = LoadValue<JournalSuperblock>(block, kMagic.size());
+  if (superblock.version != JournalVersion::kPlain &&
+      superblock.version != JournalVersion::kMirrored) {
     return MakeError(ErrorCode::kUnsupportedVersion,
-                     "format version {} is not supported (this program reads version {}); "
+                     "format version {} is not supported (this program reads versions 1 and 2); "
                      "upgrade hivefs",
-                     version, kFormatVersion);
+                     static_cast<uint64_t>(superblock.version));
   }
-  const auto superblock = LoadValue<JournalSuperblock>(block, kFieldsOffset);
   if (!IsConsistent(superblock)) {
     return Status(ErrorCode::kCorruption, "the superblock has inconsistent positions");
   }
@@ -135,6 +133,30 @@ std::optional<JournalEntryHeader> DecodeJournalHeader(std::string_view bytes, ui
     return std::nullopt;
   }
   return header;
+}
+
+std::optional<JournalMirroredGroup> DecodeJournalMirrorSlot(const Buffer& slot,
+                                                            const JournalSuperblock& superblock) {
+  if (slot.size() != kJournalMirrorSlotSize) return std::nullopt;
+  const uint64_t start = LoadValue<uint64_t>(slot.view()) ^ superblock.salt;
+  if (start < superblock.synced_position || start % kDiskBlockSize != 0 || start > INT64_MAX)
+    return std::nullopt;
+  const uint64_t limit =
+      std::min(start + slot.size(), superblock.tail_position + superblock.capacity);
+  for (uint64_t position = start; position < limit;) {
+    const std::string_view bytes = slot.view().substr(position - start);
+    const auto header = DecodeJournalHeader(bytes, position, superblock.salt);
+    if (!header || header->GetEnd() > limit ||
+        header->sequence.mount_epoch != superblock.mount_epoch ||
+        header->payload_checksum !=
+            ComputeCrc32c(bytes.substr(sizeof(*header), header->payload_size))) {
+      break;
+    }
+    position = header->GetEnd();
+    if (header->kind == JournalEntryKind::kGroupEnd)
+      return JournalMirroredGroup{start, slot.Slice(0, position - start)};
+  }
+  return std::nullopt;
 }
 
 std::optional<JournalEntryHeader> FindJournalHeader(std::string_view bytes, uint64_t position,

@@ -19,6 +19,10 @@ namespace hivefs {
 // Two slots, written alternately, each with two copies of a superblock.
 inline constexpr uint64_t kJournalSlotSize = 2 * kDiskBlockSize;
 inline constexpr uint64_t kJournalRingOffset = 2 * kJournalSlotSize;
+// The mirror follows the ring. Its two slots, written alternately, each hold a copy of one group. A
+// second sync costs about as much as a copy of this size (journal/1441-one-journal-sync.md).
+inline constexpr uint64_t kJournalMirrorSlotSize = 128 * kKiB;
+inline constexpr uint64_t kJournalMirrorSize = 2 * kJournalMirrorSlotSize;
 inline constexpr uint64_t kJournalEntryAlignment = 8;
 // The distance of a new write limit from the head. Recovery reads this far past the last entry.
 inline constexpr uint64_t kJournalWriteLimitStep = 64 * kMiB;
@@ -33,7 +37,11 @@ struct JournalMarks {
   bool operator==(const JournalMarks&) const = default;
 };
 
+// With kMirrored, a confirmed group may be known only from the mirror, which older releases ignore.
+enum class JournalVersion : uint64_t { kPlain = 1, kMirrored = 2 };  // NOLINT(*-enum-size)
+
 struct JournalSuperblock {
+  JournalVersion version = JournalVersion::kPlain;
   uint64_t generation = 0;  // Its parity selects the slot.
   PoolId pool;
   JournalId id;
@@ -102,6 +110,16 @@ std::vector<JournalRecordLabel> DecodeJournalLabels(std::string_view payload);
 // Returns whole aligned blocks. `entries` are consecutive, and the last is a kGroupEnd.
 Buffer EncodeJournalGroup(std::span<const JournalEntry> entries, uint64_t salt,
                           uint64_t synced_position);
+
+// A copy of the blocks that the ring has at `position`.
+struct JournalMirroredGroup {
+  uint64_t position = 0;
+  Buffer blocks;
+};
+
+// Returns the group in a mirror slot if it is intact, and was written after `superblock` was built.
+std::optional<JournalMirroredGroup> DecodeJournalMirrorSlot(const Buffer& slot,
+                                                            const JournalSuperblock& superblock);
 
 // Returns the header at the start of `bytes` if it is intact and was written for `position`.
 std::optional<JournalEntryHeader> DecodeJournalHeader(std::string_view bytes, uint64_t position,

@@ -203,6 +203,14 @@ Status CheckBlocksAreUnused(const UnreadableBlocks& unreadable, const JournalSca
   return {};
 }
 
+// The mirror is needed only if the ring's copy of a group is invalid, which looks like a torn tail.
+Status CheckMirrorIsUnused(const Status& mirror_error, const JournalScan& scan) {
+  if (mirror_error.ok() || scan.recovery.torn_bytes > 0) return mirror_error;
+  spdlog::warn("the journal's disk fails to read a copy of the last changes: {}",
+               mirror_error.message());
+  return {};
+}
+
 }  // namespace
 
 Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
@@ -240,6 +248,7 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
   }
   JournalScan scan = std::move(builder).BuildScan();
   HIVEFS_CO_TRY(CheckBlocksAreUnused(unreadable, scan));
+  HIVEFS_CO_TRY(CheckMirrorIsUnused(file.mirror_error(), scan));
   co_return scan;
 }
 

@@ -27,17 +27,20 @@ static_assert(Journal::GetAppendCost(0) >= sizeof(JournalEntryHeader) + sizeof(C
 }  // namespace
 
 RingJournal::RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-                         JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor)
+                         JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor,
+                         bool has_mirror)
     : environment_(environment),
       options_(std::move(options)),
       file_(std::move(file)),
       descriptor_(std::move(descriptor)),
       recovery_(std::move(recovery)),
       durable_(file_.superblock()),
+      version_(has_mirror ? JournalVersion::kMirrored : JournalVersion::kPlain),
       head_{durable_.synced_position, durable_.synced_sequence},
       closed_position_(head_.position),
       written_(head_),
       synced_(head_),
+      confirmed_(head_),
       tail_position_(durable_.tail_position),
       reusable_position_(tail_position_),
       appended_position_(head_.position),
@@ -119,7 +122,7 @@ uint64_t RingJournal::AppendReserved(JournalReservation& reservation, JournalEnt
   if (head_.position - closed_position_ >=
           std::min(kMaxGroupBytes, options_.max_buffered_bytes / 2) ||
       open_labels_.size() >= kMaxGroupRecordCount) {
-    CloseGroup();
+    StartGroupWrite();
   }
   UpdateFreeSpace();
   timer_requested_.NotifyAll();
@@ -138,17 +141,19 @@ void RingJournal::AppendEntry(JournalEntry entry) {
   open_entries_.push_back(std::move(entry));
 }
 
-void RingJournal::CloseGroup(bool is_durable_write) {
+std::shared_ptr<RingJournal::Group> RingJournal::CloseGroup() {
   AppendEntry({.header = {.kind = JournalEntryKind::kGroupEnd},
                .data = {EncodeJournalLabels(previous_labels_)}});
   previous_labels_ = std::exchange(open_labels_, {});
   closed_position_ = head_.position;
   if (tail_position_ >= appended_position_) tail_position_ = head_.position;
   closed_groups_.push_back(std::make_shared<Group>(std::exchange(open_entries_, {}), head_));
-  tasks_.Spawn(WriteGroup(closed_groups_.back(), is_durable_write));
+  return closed_groups_.back();
 }
 
-Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group, bool is_durable) {
+void RingJournal::StartGroupWrite() { tasks_.Spawn(WriteGroup(CloseGroup())); }
+
+Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group) {
   const uint64_t position = group->entries.front().header.position;
   auto encode = [group, salt = durable_.salt, synced_position = synced_.position] {
     return EncodeJournalGroup(group->entries, salt, synced_position);
@@ -162,12 +167,15 @@ Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group, bool is_durable) {
   if (IsSuperblockDue()) sync_requested_.NotifyAll();
   while (error_.ok() && group->end.position > durable_.write_limit) co_await progress_.Wait();
   if (!error_.ok()) co_return;
-  if (const Status status = co_await file_.WriteRing(position, std::move(blocks), is_durable);
-      !status.ok()) {
+  if (const Status status = co_await file_.WriteRing(position, std::move(blocks)); !status.ok()) {
     SetError(status);
     co_return;
   }
-  group->is_written = true;
+  FinishGroupWrite(*group);
+}
+
+void RingJournal::FinishGroupWrite(Group& group) {
+  group.is_written = true;
   while (!closed_groups_.empty() && closed_groups_.front()->is_written) {
     written_ = closed_groups_.front()->end;
     closed_groups_.pop_front();
@@ -188,20 +196,18 @@ void RingJournal::UpdateFreeSpace() {
 }
 
 Task<Status> RingJournal::SyncThrough(Sequence sequence) {
-  if (sequence <= durable_.synced_sequence) return SyncToPosition(0);
+  if (sequence <= confirmed_.sequence) return SyncToPosition(0);
   const auto record =
       std::ranges::lower_bound(records_, sequence, {}, &JournalRecordLocation::sequence);
   return SyncToPosition(record == records_.end() ? head_.position : record->position + 1);
 }
 
-// Recovery tells damage from a torn write only before the superblock's synced position. So no sync
-// is confirmed until a second one has made that position durable.
 Task<Status> RingJournal::SyncToPosition(uint64_t position) {
   if (position > requested_sync_position_) {
     requested_sync_position_ = position;
     sync_requested_.NotifyAll();
   }
-  while (error_.ok() && durable_.synced_position < position) co_await progress_.Wait();
+  while (error_.ok() && confirmed_.position < position) co_await progress_.Wait();
   co_return error_;
 }
 
@@ -213,9 +219,16 @@ Task<Status> RingJournal::Checkpoint() {
   co_return error_;
 }
 
+Task<Status> RingJournal::DisableMirror() {
+  version_ = JournalVersion::kPlain;
+  // Release 0.3.0 refuses the file if either superblock slot has another version.
+  HIVEFS_CO_TRY(co_await Checkpoint());
+  co_return co_await Checkpoint();
+}
+
 Task<> RingJournal::RunSyncLoop() {
   while (error_.ok()) {
-    if (is_syncing_ || (requested_sync_position_ <= synced_.position && !IsSuperblockDue())) {
+    if (is_syncing_ || (requested_sync_position_ <= confirmed_.position && !IsSuperblockDue())) {
       co_await sync_requested_.Wait();
     } else {
       is_syncing_ = true;
@@ -225,38 +238,55 @@ Task<> RingJournal::RunSyncLoop() {
 }
 
 Task<Status> RingJournal::RunSyncCycle() {
-  if (synced_.position == closed_position_ && !IsSuperblockDue()) {
-    // Only the open group is unsynced, so one durable write replaces a write and a sync.
-    CloseGroup(/*is_durable_write=*/true);
-    const Cursor end = head_;
-    while (error_.ok() && written_.position < end.position) co_await progress_.Wait();
+  std::vector<FileWrite> writes;
+  std::shared_ptr<Group> group;
+  bool is_mirrored = false;
+  if (CanWriteGroupInSync()) {
+    group = CloseGroup();
+    const Buffer blocks = EncodeJournalGroup(group->entries, durable_.salt, synced_.position);
+    file_.AddRingWrites(synced_.position, blocks, writes);
+    is_mirrored = version_ == JournalVersion::kMirrored && durable_.version == version_ &&
+                  blocks.size() <= kJournalMirrorSlotSize;
+    if (is_mirrored) file_.AddMirrorWrite(blocks, writes);
+  } else {
+    if (requested_sync_position_ > closed_position_) StartGroupWrite();
+    // A group that passes the write limit waits for this cycle, and is synced by the next.
+    const uint64_t position =
+        closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;
+    while (error_.ok() && written_.position < position) co_await progress_.Wait();
     HIVEFS_CO_TRY(error_);
-    synced_ = end;
-    co_return Status();
   }
-  if (requested_sync_position_ > closed_position_) CloseGroup();
-  // A group that passes the write limit waits for this cycle, and is synced by the next.
-  const uint64_t position = closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;
-  if (IsSuperblockDue()) HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
-  while (error_.ok() && written_.position < position) co_await progress_.Wait();
-  const Cursor written = written_;
-  HIVEFS_CO_TRY(co_await file_.Sync());
+  const Cursor written = group ? group->end : written_;
+  // The headers of a mirrored group have the synced position, so it confirms earlier groups too.
+  Cursor confirmed = confirmed_;
+  if (IsSuperblockDue() || (!is_mirrored && AwaitsConfirmation())) {
+    file_.AddSuperblockWrite(BuildSuperblock(), writes);
+    confirmed = synced_;
+  }
+  if (is_mirrored) confirmed = written;
+  HIVEFS_CO_TRY(
+      co_await file_.WriteAllAndSync(std::move(writes), MakeProgressWriter(confirmed.sequence)));
   HIVEFS_CO_TRY(error_);
-  if (descriptor_ && file_.superblock().synced_sequence != durable_.synced_sequence) {
-    co_await StoreProgress();
-  }
+  if (group) FinishGroupWrite(*group);
   synced_ = written;
+  confirmed_ = confirmed;
   co_return Status();
 }
 
-// Follows the sync of a superblock, and precedes the confirmation of its records.
-Task<> RingJournal::StoreProgress() {
-  const Sequence progress{durable_.mount_epoch, file_.superblock().synced_sequence.counter};
-  auto write = [descriptor = descriptor_, progress] {
-    WriteProgressAttribute(*descriptor, progress);
-    return Unit{};
-  };
-  co_await environment_.RunOnWorker(std::move(write));
+// True if only the open group is unsynced, and it is small and within the write limit.
+bool RingJournal::CanWriteGroupInSync() const {
+  const uint64_t max_end =
+      head_.position + kGroupEndBytes + (previous_labels_.size() * sizeof(JournalRecordLabel));
+  return synced_.position == closed_position_ && requested_sync_position_ > closed_position_ &&
+         max_end <= std::min(closed_position_ + kMaxInlineEncodeBytes, durable_.write_limit);
+}
+
+// The function follows a sync, and precedes the confirmation of the records to
+// `confirmed_sequence`.
+std::function<void()> RingJournal::MakeProgressWriter(Sequence confirmed_sequence) const {
+  if (!descriptor_ || confirmed_sequence == confirmed_.sequence) return [] {};
+  const Sequence progress{durable_.mount_epoch, confirmed_sequence.counter};
+  return [descriptor = descriptor_, progress] { WriteProgressAttribute(*descriptor, progress); };
 }
 
 void RingJournal::FinishSync(const Status& status) {
@@ -283,31 +313,37 @@ Task<> RingJournal::RunTimerLoop() {
     const uint64_t position = appended_position_;
     co_await SleepFor(options_.sync_delay);
     const Semaphore::Permit permit = co_await timer_mutex_.Acquire();
-    if (position != appended_position_ || durable_.synced_position < position) {
+    if (position != appended_position_ || confirmed_.position < position) {
       status = co_await Sync();
+      // Damage to both copies of a group passes for a torn write until a superblock follows it.
+      if (status.ok() && durable_.synced_position < position) status = co_await Checkpoint();
       continue;
     }
     // The journal is idle. Only a successor identifies the records of a damaged group.
-    if (labeled_position < position && tail_position_ < position) CloseGroup();
+    if (labeled_position < position && tail_position_ < position) StartGroupWrite();
     labeled_position = position;
     status = co_await Checkpoint();
   }
 }
 
 bool RingJournal::IsSuperblockDue() const {
-  return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
-         acknowledged_mounts_ != durable_.acknowledged_mounts ||
+  return requested_generation_ > durable_.generation || version_ != durable_.version ||
+         marks_ != durable_.marks || acknowledged_mounts_ != durable_.acknowledged_mounts ||
          last_node_id_.value > durable_.last_node_id ||
          revocation_digest_ != durable_.revocation_digest ||
          reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
-         durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
          GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
          (space_->HasWaiters() && GetSyncedTail() > reusable_position_);
 }
 
+bool RingJournal::AwaitsConfirmation() const {
+  return confirmed_.position < std::min(requested_sync_position_, synced_.position);
+}
+
 JournalSuperblock RingJournal::BuildSuperblock() {
   JournalSuperblock superblock = durable_;
+  superblock.version = version_;
   superblock.tail_position = GetSyncedTail();
   while (!records_.empty() && records_.front().position < superblock.tail_position) {
     superblock.tail_sequence = records_.front().sequence;

@@ -13,12 +13,17 @@ namespace hivefs {
 // The writer of an opened journal. Appends collect in an open group. A group is closed when it is
 // large or must be synced; closed groups are encoded and written concurrently. One task issues all
 // syncs, because the kernel reports a write error to only one of several concurrent syncs.
+//
+// An entry is confirmed only once recovery could tell its damage from a torn write. A copy of its
+// group in the mirror ensures that with the group's own sync. Otherwise a second sync must make a
+// superblock durable whose synced position follows the group.
 class RingJournal final : public Journal {
  public:
   // The superblock of `file` is synced, and its synced_position is the end of `recovery`.
   // `descriptor` is for WriteProgressAttribute, and may be null.
   RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-              JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor);
+              JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor,
+              bool has_mirror);
 
   JournalId GetId() const override { return durable_.id; }
   uint64_t GetMountEpoch() const override { return durable_.mount_epoch; }
@@ -40,7 +45,7 @@ class RingJournal final : public Journal {
 
   Task<Status> Sync() override { return SyncToPosition(head_.position); }
   Task<Status> SyncThrough(Sequence sequence) override;
-  Sequence GetSyncedSequence() const override { return durable_.synced_sequence; }
+  Sequence GetSyncedSequence() const override { return confirmed_.sequence; }
   bool HasFailed() const override { return !error_.ok(); }
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
@@ -48,6 +53,7 @@ class RingJournal final : public Journal {
   uint64_t GetHeadPosition() const override { return head_.position; }
   void ReleaseBefore(uint64_t position) override;
   Task<Status> Checkpoint() override;
+  Task<Status> DisableMirror() override;
 
   bool HasLostChanges() const override { return marks_.has_lost_changes != 0; }
   void RecordLostChanges(const std::set<InodeId>& reverted_inodes) override;
@@ -86,19 +92,23 @@ class RingJournal final : public Journal {
   Task<Status> StartEpoch(std::optional<JournalId> new_id);
   uint64_t AppendReserved(JournalReservation& reservation, JournalEntry entry);
   void AppendEntry(JournalEntry entry);
-  void CloseGroup(bool is_durable_write = false);
-  Task<> WriteGroup(std::shared_ptr<Group> group, bool is_durable);
+  std::shared_ptr<Group> CloseGroup();
+  void StartGroupWrite();
+  Task<> WriteGroup(std::shared_ptr<Group> group);
+  void FinishGroupWrite(Group& group);
   const JournalEntry* FindBufferedEntry(uint64_t position) const;
   void UpdateFreeSpace();
 
   Task<Status> SyncToPosition(uint64_t position);
   Task<> RunSyncLoop();
   Task<Status> RunSyncCycle();
-  Task<> StoreProgress();
+  bool CanWriteGroupInSync() const;
+  std::function<void()> MakeProgressWriter(Sequence confirmed_sequence) const;
   void FinishSync(const Status& status);
   Task<> RunTimerLoop();
   uint64_t GetSyncedTail() const { return std::min(tail_position_, synced_.position); }
   bool IsSuperblockDue() const;
+  bool AwaitsConfirmation() const;
   JournalSuperblock BuildSuperblock();
   void SetError(const Status& error);
 
@@ -109,17 +119,19 @@ class RingJournal final : public Journal {
   JournalRecovery recovery_;
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
+  JournalVersion version_;  // Of the next superblock.
   JournalMarks marks_ = durable_.marks;
   decltype(durable_.acknowledged_mounts) acknowledged_mounts_ = durable_.acknowledged_mounts;
   NodeId last_node_id_{static_cast<uint32_t>(durable_.last_node_id)};
   uint64_t revocation_digest_ = durable_.revocation_digest;
   RevertedInodes reverted_inodes_{durable_.reverted_inodes};
 
-  // head_ >= closed_position_ >= written_ >= synced_.
+  // head_ >= closed_position_ >= written_ >= synced_ >= confirmed_.
   Cursor head_;
   uint64_t closed_position_;
   Cursor written_;
   Cursor synced_;
+  Cursor confirmed_;
   uint64_t tail_position_;
   // The tail in the older slot. Space before it is free even if the newer slot is lost.
   uint64_t reusable_position_;

@@ -66,6 +66,21 @@ class JournalCrashTest : public JournalFixture, public testing::WithParamInterfa
       OverwriteFile(slot * kJournalSlotSize, kJournalSlotSize);
   }
 
+  // Damages a confirmed entry. Recovery must then repair it or report it.
+  void CheckDamageIsNoTornTail() {
+    const auto entry = appended_.find(synced_end_ - 1);
+    if (entry == appended_.end() || entry->first < released_end_) return;
+    const SimulatedDiskImage snapshot = disk_.TakeSnapshot();
+    disk_.FlipBit(options_.path,
+                  GetFileOffset(entry->first + (generator_() % sizeof(JournalEntryHeader))));
+    const JournalRecovery recovery = OpenJournal();
+    EXPECT_GE(recovery.last_sequence, synced_sequence_);
+    EXPECT_TRUE(!recovery.damage.empty() || std::ranges::count(recovery.records, entry->first,
+                                                               &RecoveredRecord::position) == 1);
+    journal_.reset();
+    disk_.RestoreSnapshot(snapshot);
+  }
+
   // The recovered entries are a consecutive part of the appended ones, with all that are synced and
   // not released.
   void CheckRecovery(const JournalRecovery& recovery) {
@@ -111,6 +126,9 @@ TEST_P(JournalCrashTest, RecoversPrefixWithAllSyncedEntries) {
     if (generator_() % 4 == 0) {
       CutPower();
       DamageSlot();
+    } else if (generator_() % 2 == 0) {
+      CutPower();
+      CheckDamageIsNoTornTail();
     } else {
       CrashProcess();
     }

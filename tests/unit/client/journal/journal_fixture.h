@@ -14,6 +14,7 @@ class JournalFixture : public SimulationTest {
 
   JournalRecovery OpenJournal() {
     journal_ = TakeValue(Await(Journal::Open(environment_, options_)));
+    simulator_.RunFor(options_.sync_delay);  // The first superblock enables the mirror.
     return journal_->TakeRecovery();
   }
   Status GetOpenStatus() { return Await(Journal::Open(environment_, options_)).status(); }
@@ -46,6 +47,7 @@ class JournalFixture : public SimulationTest {
   void OverwriteFile(uint64_t offset, size_t size) {
     disk_.WriteFile(options_.path, std::string(size, 'x'), offset);
   }
+  void DamageMirror() { OverwriteFile(options_.size_bytes, kJournalMirrorSize); }
 
   SimulatedDisk& disk_ = environment_.disk();
   std::mt19937_64 generator_;

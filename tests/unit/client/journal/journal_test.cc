@@ -8,7 +8,7 @@ namespace {
 
 class JournalTest : public JournalFixture {};
 
-TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSuperblock) {
+TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSync) {
   OpenJournal();
   const SimulatedDiskCounts before = disk_.counts();
   std::vector<Task<Status>> syncs;
@@ -16,8 +16,8 @@ TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSuperblock) {
     syncs.push_back(journal_->SyncThrough(AppendRecord(inode).sequence));
   }
   ASSERT_OK(Await(AwaitAllOk(std::move(syncs))));
-  EXPECT_EQ(disk_.counts().sync_count - before.sync_count, 2);
-  EXPECT_EQ(disk_.counts().written_bytes - before.written_bytes, kDiskBlockSize + kJournalSlotSize);
+  EXPECT_EQ(disk_.counts().sync_count - before.sync_count, 1);
+  EXPECT_EQ(disk_.counts().written_bytes - before.written_bytes, 2 * kDiskBlockSize);
 }
 
 TEST_F(JournalTest, SyncsWithoutRequestAndThenStaysIdle) {
@@ -88,7 +88,7 @@ TEST_F(JournalTest, RefusesUnsuitableFileAndLeavesItUnchanged) {
   expect_refusal(ErrorCode::kFailedPrecondition);
 
   std::string block = disk_.ReadFile(options_.path).substr(0, kDiskBlockSize - 4);
-  ++block[8];
+  block[8] = 3;
   const uint32_t checksum = ComputeCrc32c(block);
   disk_.WriteFile(options_.path, block.append(reinterpret_cast<const char*>(&checksum), 4));
   expect_refusal(ErrorCode::kUnsupportedVersion);
@@ -134,20 +134,21 @@ TEST_F(JournalTest, ResizesOnlyWhenEmpty) {
     CutPower();
     const uint64_t old_size = std::exchange(options_.size_bytes, size);
     EXPECT_EQ(FormatRecoveredInodes(OpenJournal()), "1");
-    EXPECT_EQ(disk_.GetFileSize(options_.path), old_size);
+    EXPECT_EQ(disk_.GetFileSize(options_.path), old_size + kJournalMirrorSize);
     journal_->ReleaseBefore(journal_->GetHeadPosition());
     ASSERT_OK(Await(journal_->Checkpoint()));
     CutPower();
     EXPECT_EQ(OpenJournal().last_sequence, sequence);
-    EXPECT_EQ(disk_.GetFileSize(options_.path), size);
+    EXPECT_EQ(disk_.GetFileSize(options_.path), size + kJournalMirrorSize);
   }
 }
 
-// Three groups with two records each, for the inodes 1 to 6.
+// Three groups with two records each, for the inodes 1 to 6, in a journal that uses no mirror.
 class JournalDamageTest : public JournalFixture {
  protected:
   JournalDamageTest() {
     OpenJournal();
+    TakeValue(Await(journal_->DisableMirror()));
     for (uint64_t inode = 1; inode <= 6; ++inode) {
       AppendRecord(inode);
       if (inode % 2 == 0) SyncJournal();
@@ -219,6 +220,7 @@ TEST_F(JournalDamageTest, SyncOfAlreadyClosedGroupProvesThePrecedingSync) {
   KillProcess();
   options_.max_buffered_bytes = 64 * kKiB;
   OpenJournal();
+  ASSERT_OK(Await(journal_->DisableMirror()));
   const JournalRecordLocation location = AppendRecord(7);
   TaskScope scope;
   scope.Spawn([&]() -> Task<> { TakeValue(co_await journal_->Sync()); });

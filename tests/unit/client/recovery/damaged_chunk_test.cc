@@ -25,6 +25,7 @@ TEST_F(DamagedChunkTest, ACollectedChunkOfACommittedRecordIsNoDamage) {
   WriteDurably(image, content.size(), "synced");
   StopHost();
   disk.WriteFile("/journal", slots);  // The tail is before the committed records.
+  EraseJournalMirror(disk);
   DamageBytes(GetProcess(0), "damaged bytes");
   CollectGarbage();
   StartHost();

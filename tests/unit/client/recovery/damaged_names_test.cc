@@ -62,6 +62,7 @@ TEST_F(DamagedNamesTest, AnUnlinkAfterALostExchangeRemovesNoOtherFile) {
   StopHost();
   // The exchange has the last copy of that name.
   SimulatedDisk& disk = GetProcess(0).disk();
+  EraseJournalMirror(disk);
   disk.FlipBit("/journal", disk.ReadFile("/journal").rfind("next"));
   StartHost();
   EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
@@ -81,6 +82,7 @@ TEST_P(DamagedExchangeTest, AWriteDoesNotReachTheFileThatKeepsItsPublishedName) 
   simulator_.RunFor(200ms);
   StopHost();
   SimulatedDisk& disk = GetProcess(0).disk();
+  EraseJournalMirror(disk);
   const size_t offset = disk.ReadFile("/journal").rfind("next");
   disk.FlipBit("/journal", offset);
   if (!GetParam()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/hosts.h"
+#include "client/journal/journal_format.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -122,6 +123,11 @@ class RecoveryFixture : public OpenFileFixture<SimulationTest> {
       ++copy_count;
     }
     ASSERT_GT(copy_count, 0U);
+  }
+  // Leaves each entry of the journal with one copy.
+  static void EraseJournalMirror(SimulatedDisk& disk) {
+    disk.WriteFile("/journal", std::string(kJournalMirrorSize, '\0'),
+                   disk.GetFileSize("/journal") - kJournalMirrorSize);
   }
 };
 
