@@ -17,6 +17,12 @@ constexpr uint32_t kProbeGrowthFactor = 4;
 constexpr Duration kProberTimeout = kProbeTimeout + 500ms;
 // A node that answers a probe of kMaxProbeBytes sooner is not slow, however fast the others are.
 constexpr Duration kMinSlowLatency = 100ms;
+// Each upload waits for its slowest holder, so a lasting delay slows the pool although the node's
+// bandwidth is normal. Unlike a queue, such a delay shows in nearly every round.
+constexpr Duration kMinLastingDelay = 20ms;
+constexpr int kMinDelayScore = 6;
+constexpr int kMaxDelayScore = 8;
+constexpr int kDelayScorePenalty = 2;  // For a round without the delay; one with it adds 1.
 constexpr Duration kMinStallDuration = 300ms;
 // A marked node has less load than the others, so a smaller factor keeps its mark.
 constexpr int kMarkedNodeFactor = 2;
@@ -108,7 +114,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     const Duration own_stall = std::max(timer_stalls_[node], previous_timer_stalls_[node]);
     verdicts[node].exceeds_own_stall =
         is_outlier && latency >= std::max(kMinStallDuration, own_stall * 3 / 2);
-    if (renews_mark || verdicts[node].fails_routine_probe) {
+    const bool has_lasting_delay = RecordDelay(node, is_outlier && latency >= kMinLastingDelay);
+    if (renews_mark || has_lasting_delay || verdicts[node].fails_routine_probe) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
       suspects.insert(node);
@@ -124,6 +131,12 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     verdicts[node].has_stalled |= duration >= kMinStallDuration;
   previous_timer_stalls_ = std::exchange(timer_stalls_, {});
   co_return verdicts;
+}
+
+bool SlowNodeDetector::RecordDelay(NodeId node, bool is_delayed) {
+  int& score = delay_scores_[node];
+  score = std::clamp(score + (is_delayed ? 1 : -kDelayScorePenalty), 0, kMaxDelayScore);
+  return score >= kMinDelayScore;
 }
 
 // The size grows in steps, so that a very slow node never receives the largest.

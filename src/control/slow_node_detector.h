@@ -23,6 +23,8 @@ class SlowNodeDetector {
 
   Task<> RunRounds();
   Task<std::map<NodeId, ProbeVerdict>> RunRound(const ShardMap& map);
+  // Returns true if the routine probes of `node` were delayed in nearly all recent rounds.
+  bool RecordDelay(NodeId node, bool is_delayed);
   // Compares `suspects` with `reference` by larger probes, and returns the slow ones.
   Task<std::set<NodeId>> ConfirmSuspects(const ShardMap& map, std::set<NodeId> suspects,
                                          NodeId reference);
@@ -38,6 +40,7 @@ class SlowNodeDetector {
   NodeDurations timer_stalls_;     // Reported since the end of the previous round.
   NodeDurations previous_timer_stalls_;
   std::map<NodeId, TimePoint> next_confirmation_times_;
+  std::map<NodeId, int> delay_scores_;
   TaskScope tasks_;
 };
 

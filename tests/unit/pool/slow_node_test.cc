@@ -199,6 +199,30 @@ TEST_F(SlowNodeTest, ASlowNodeIsBypassedInTimeWhileAllNodesStall) {
   EXPECT_LT(max_lag_ms_, 10'000);
 }
 
+TEST_F(SlowNodeTest, OnlyALastingDelayMarksANodeWithNormalBandwidth) {
+  is_stopped_ = true;
+  simulator_.RunFor(3s);
+  SimulatedNode& node = FindNode(/*is_control_leader=*/false);
+  for (SimulatedNode& other : cluster_.nodes())
+    simulator_.fabric().RemoveReceiveRateLimit(other.name());
+  const auto delay_syncs = [&](Duration duration) {
+    node.process().disk().options().sync_latency = {.minimum = 40ms, .maximum = 45ms};
+    simulator_.RunFor(duration);
+    node.process().disk().options() = {};
+    return GetPoolStatus().map.HasNodeFlag(node.GetInfo().id, &NodeInfo::is_slow);
+  };
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_FALSE(delay_syncs(3s));
+    simulator_.RunFor(3s);
+  }
+  EXPECT_TRUE(delay_syncs(7s));
+  const uint64_t map_version = GetPoolStatus().map.version;
+  EXPECT_TRUE(delay_syncs(90s));
+  EXPECT_EQ(GetPoolStatus().map.version, map_version) << "the mark has ended in between";
+  simulator_.RunFor(40s);
+  EXPECT_EQ(GetPoolStatus().health, PoolHealth::kOk);
+}
+
 class OverloadedPoolTest : public SlowNodeTest, public testing::WithParamInterface<Slowness> {};
 
 TEST_P(OverloadedPoolTest, HasNoSlowNode) {
