@@ -83,6 +83,7 @@ simulation-test: build-tests
 	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
 	build/simulator --kind=kernel --count=600 --jobs=$(JOBS)
+	build/simulator --erasure-coded --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 
 # Most of these tests wait more than they compute (journal/1000-concurrent-checks.md).
 system-test: build-tests previous-release

@@ -77,7 +77,8 @@ class LocalCluster:
     def list_pids(self, role: str) -> list[int]:
         """`role` is "node" or "host"."""
         targets = json.loads(self.run_cluster_command("list", "--json"))["targets"]
-        return [target["pid"] for target in targets if target["name"].startswith(role)]
+        pids = [target.get("pid") for target in targets if target["name"].startswith(role)]
+        return [pid for pid in pids if pid]
 
     def wait_until_healthy(self) -> None:
         deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS

@@ -4,6 +4,7 @@
 #include "audit/pool_audit.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
+#include "protocol/chunk_records.h"
 #include "protocol/control.h"
 #include "rpc/fan_out.h"
 
@@ -45,6 +46,16 @@ void AddNodeProblems(const std::string& node_name, const SettleChunksReply& repl
                                  node_name, reply.unrepairable_count));
 }
 
+// Returns why chunks keep whole copies, for one of the shards in which some do.
+Task<Result<std::string>> ConvertAllShards(ShardRouter& router, const ShardMap& map) {
+  const auto replies = co_await CallShards(router, map.chunk_shards, ConvertChunksRequest{});
+  for (const Result<ConvertChunksReply>& reply : replies) {
+    HIVEFS_CO_TRY(reply.status());
+    if (!reply->error.empty()) co_return reply->error;
+  }
+  co_return std::string();
+}
+
 bool HasChunkReplica(const ShardMap& map, NodeId node) {
   return std::ranges::any_of(map.chunk_shards,
                              [node](const ShardInfo& shard) { return shard.HasReplicaOn(node); });
@@ -66,6 +77,12 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
     const ShardMap map = HIVEFS_CO_TRY(
         co_await WaitForPlacement(router, report_step, &CheckPlacementReply::is_settled));
     if (std::exchange(settled_version, map.version) == map.version) co_return outcome;
+    outcome = {};
+    if (map.erasure_code) {
+      report_step("encoding the chunks that have whole copies");
+      const std::string error = HIVEFS_CO_TRY(co_await ConvertAllShards(router, map));
+      if (!error.empty()) outcome.problems.push_back(error);
+    }
     report_step(scrubs ? "scrubbing, repairing and compacting" : "repairing and compacting");
     std::vector<Task<Result<SettleChunksReply>>> calls;
     calls.reserve(map.nodes.size());
@@ -78,7 +95,6 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
     };
     for (const NodeInfo& node : map.nodes) calls.push_back(settle_node(node));
     const std::vector<Result<SettleChunksReply>> replies = co_await AwaitAll(std::move(calls));
-    outcome = {};
     for (size_t index = 0; index < replies.size(); ++index) {
       const NodeInfo& node = map.nodes[index];
       const ErrorCode code = replies[index].status().code();

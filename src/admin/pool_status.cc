@@ -46,6 +46,7 @@ void ComputeTotals(PoolStatus& status) {
     totals.chunk_count += statistics->chunk_count;
     totals.distinct_bytes += statistics->distinct_bytes;
     totals.condemned_bytes += statistics->condemned_bytes;
+    totals.unconverted_count += statistics->unconverted_count.value_or(0);
   }
   std::map<NodeId, ChunkSpace> node_spaces;
   for (const auto& [node, report] : status.reports) {

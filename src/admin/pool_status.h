@@ -37,6 +37,7 @@ struct PoolTotals {
   uint64_t chunk_count = 0;
   uint64_t distinct_bytes = 0;
   uint64_t condemned_bytes = 0;
+  uint64_t unconverted_count = 0;
   uint64_t stored_bytes = 0;
   uint64_t container_bytes = 0;
   StorageSpace raw_space;

@@ -1,8 +1,10 @@
 #include "admin/status_output.h"
 
+#include "admin/erasure_code.h"
 #include "admin/pool_warnings.h"
 #include "config/quantity.h"
 #include "control/placement.h"
+#include "protocol/chunk_layout.h"
 
 namespace hivefs {
 namespace {
@@ -81,8 +83,9 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
       {"Distinct:",
        fmt::format("{} in {} chunks", FormatSize(totals.distinct_bytes), totals.chunk_count)},
       {"Savings:", DescribeDeduplication(status)},
-      {"Stored:", fmt::format("{} in {} replicas, compressed", FormatSize(totals.stored_bytes),
-                              status.map.replica_count)},
+      {"Stored:",
+       fmt::format("{} {} {}, compressed", FormatSize(totals.stored_bytes),
+                   status.map.erasure_code ? "with" : "in", DescribeRedundancy(status.map))},
       {"Available:", fmt::format("{} of {} for new distinct data, as in df",
                                  FormatSize(totals.space.available_bytes),
                                  FormatSize(totals.space.capacity_bytes))},
@@ -149,6 +152,10 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
           {"warnings", warnings},
           {"pool", fmt::format("{:016x}", status.map.pool.value)},
           {"replica_count", status.map.replica_count},
+          {"erasure_code", status.map.erasure_code
+                               ? JsonValue(FormatErasureCode(*status.map.erasure_code))
+                               : JsonValue()},
+          {"unconverted_chunk_count", totals.unconverted_count},
           {"inode_count", status.metadata.inode_count},
           {"logical_bytes", status.metadata.logical_bytes},
           {"mapped_bytes", status.metadata.mapped_bytes},

@@ -6,6 +6,7 @@
 namespace hivefs {
 
 // Lets this node check shards for AuditPool.
-[[nodiscard]] std::unique_ptr<HandlerRegistration> ServeAuditRequests(ShardRouter& router);
+[[nodiscard]] std::unique_ptr<HandlerRegistration> ServeAuditRequests(Environment& environment,
+                                                                      ShardRouter& router);
 
 }  // namespace hivefs

@@ -3,9 +3,12 @@
 #include <ranges>
 
 #include "async/wait.h"
-#include "audit/tally_join.h"
+#include "audit/record_count.h"
 #include "protocol/chunk_admin.h"
+#include "protocol/chunk_layout.h"
+#include "protocol/chunk_records.h"
 #include "rpc/fan_out.h"
+#include "transfer/coding/parity_check.h"
 
 namespace hivefs::audit {
 namespace {
@@ -26,8 +29,9 @@ Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request
   }
   TallyPage page{.is_end = reply.is_end};
   for (const auto& [hash, entry] : reply.entries) {
-    page.tallies.emplace_back(
-        hash, Tally{.indexed_count = entry.reference_count, .is_stored = entry.size != 0});
+    page.tallies.emplace_back(hash, Tally{.indexed_count = entry.reference_count,
+                                          .is_stored = entry.size != 0,
+                                          .layout = entry.layout});
   }
   co_return page;
 }
@@ -84,6 +88,8 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
     } else {
       ++(is_holder ? tally.intact_count : tally.surplus_count);
       tally.temporary_count = is_temporary ? 1 : 0;
+      if (listings.shard.positions)
+        tally.records.push_back({node.id, record.fragment, is_holder || is_temporary});
     }
   }
   co_return page;
@@ -111,19 +117,37 @@ Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, T
   tally.intact_count = page.tallies.front().second.intact_count;
   tally.surplus_count = page.tallies.front().second.surplus_count;
   tally.temporary_count = page.tallies.front().second.temporary_count;
+  tally.records = page.tallies.front().second.records;
+  co_return Status();
+}
+
+// Also a conversion, an upload or a move may have replaced the records during the listings.
+Task<Status> ListRecordsAgain(CopyListings& listings, ChunkHash hash, Tally& tally) {
+  const ErasureCode code = GetErasureCode(*listings.map);
+  for (bool is_first = true; tally.layout; is_first = false) {
+    const RecordCount count = CountRecords(code, listings.shard, hash, tally);
+    if (count.distinct_count >= count.expected_count) break;
+    const LookupChunksReply reply = HIVEFS_CO_TRY(
+        co_await listings.router.Call(listings.shard.id, LookupChunksRequest{{hash}}));
+    const Extension<ChunkLayout>& layout = reply.entries.at(0).layout;
+    if (!layout || (!is_first && layout == tally.layout)) break;
+    tally.layout = layout;
+    HIVEFS_CO_TRY(co_await ListCopiesAgain(MakeCopySources(listings, 1), hash, tally));
+  }
   co_return Status();
 }
 
 // Returns true if the nodes that did not answer may have the copies that `tally` lacks.
-bool ReportUncheckedCopies(const ChunkHash& hash, const Tally& tally, const CopyListings& listings,
+bool ReportUncheckedCopies(const ChunkHash& hash, const Tally& tally, bool has_copy,
+                           uint32_t lacking_count, const CopyListings& listings,
                            AuditFindings& findings) {
-  const bool has_copy = tally.intact_count + tally.surplus_count > 0;
   std::vector<UncheckedNode> nodes;
   for (const auto& [node, error] : listings.errors) {
-    if (!has_copy || listings.IsHolder(node)) nodes.push_back({node, error});
+    const bool is_holder =
+        tally.layout ? HasAssignedRecord(listings.shard, node, tally) : listings.IsHolder(node);
+    if (!has_copy || is_holder) nodes.push_back({node, error});
   }
-  if (nodes.empty() ||
-      (has_copy && tally.intact_count + nodes.size() < listings.map->replica_count)) {
+  if (nodes.empty() || (has_copy && nodes.size() < lacking_count)) {
     return false;
   }
   ++findings.unchecked_chunks;
@@ -136,6 +160,55 @@ void ReportMissingChunk(const ChunkHash& hash, std::string description, AuditFin
   ++findings.missing_chunks;
   findings.missing_hashes.push_back(hash);
   findings.AddChunkProblem({hash, std::move(description), /*is_data_lost=*/true});
+}
+
+void CheckCodedChunk(const ChunkHash& hash, const Tally& tally, const CopyListings& listings,
+                     AuditFindings& findings) {
+  const ChunkLayout layout = tally.layout.value_or(ChunkLayout());
+  const RecordCount count =
+      CountRecords(GetErasureCode(*listings.map), listings.shard, hash, tally);
+  if (count.unassigned_count > 0 || NeedsConversion(layout)) ++findings.unsettled_chunks;
+  const std::string description =
+      fmt::format("{} of {} {}", count.distinct_count, count.expected_count,
+                  layout.copy_positions != 0 ? "replicas" : "fragments");
+  if (count.distinct_count >= count.expected_count) {
+    if (count.foreign_count == 0) return;
+    ++findings.over_replicated_chunks;
+    findings.AddChunkProblem({hash, "a node outside its shard has a record of it"});
+  } else if (ReportUncheckedCopies(hash, tally, count.is_readable,
+                                   count.expected_count - count.distinct_count, listings,
+                                   findings)) {
+    return;
+  } else if (count.is_readable) {
+    ++findings.under_replicated_chunks;
+    findings.AddChunkProblem({hash, description});
+  } else {
+    ReportMissingChunk(hash, "only " + description + " are intact", findings);
+  }
+}
+
+// A member verifies only the checksum of a fragment.
+Task<> CheckParityOfPage(Environment& environment, const CopyListings& listings,
+                         const TallyPage& page, AuditFindings& findings) {
+  for (auto row = page.tallies.begin(); row != page.tallies.end();) {
+    std::vector<CodedChunk> chunks;
+    for (; row != page.tallies.end() && chunks.size() < kMaxGatheredChunkCount; ++row) {
+      const auto& [hash, tally] = *row;
+      if (tally.layout && tally.layout->copy_positions == 0 &&
+          !(findings.last_hash && hash > findings.last_hash))
+        chunks.push_back({hash, tally.layout->encoding});
+    }
+    for (const ParityProblem& problem : co_await FindParityProblems(
+             environment, listings.router, listings.shard.id, std::move(chunks))) {
+      for (uint32_t index = 0; index < problem.wrong_count; ++index) {
+        ++findings.corrupt_replicas;
+        findings.AddChunkProblem(
+            {problem.hash, "a fragment is wrong; `hivefs gc --wait --scrub` replaces it"});
+      }
+      if (!problem.copy && std::ranges::count(findings.missing_hashes, problem.hash) == 0)
+        ReportMissingChunk(problem.hash, "its fragments do not decode", findings);
+    }
+  }
 }
 
 // A chunk with no reference at the seal is garbage or still being written, so only damage counts.
@@ -157,16 +230,21 @@ void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings
   if (!tally.is_stored) return;
   ++findings.chunk_count;
   if (tally.recount <= 0) return;
+  if (tally.layout) {
+    CheckCodedChunk(hash, tally, listings, findings);
+    return;
+  }
   if (tally.temporary_count > 0 && !listings.HasSilentHolder()) {
     ++findings.unsettled_chunks;
     tally.intact_count = std::min(replica_count, tally.intact_count + tally.temporary_count);
     tally.surplus_count -= tally.temporary_count;
   }
+  const uint32_t copy_count = tally.intact_count + tally.surplus_count;
   if (tally.intact_count < replica_count &&
-      ReportUncheckedCopies(hash, tally, listings, findings)) {
+      ReportUncheckedCopies(hash, tally, copy_count > 0, replica_count - tally.intact_count,
+                            listings, findings)) {
     return;
   }
-  const uint32_t copy_count = tally.intact_count + tally.surplus_count;
   if (copy_count == 0) {
     ReportMissingChunk(hash, "no intact replica", findings);
   } else if (tally.intact_count < replica_count) {
@@ -193,8 +271,8 @@ Task<Status> CheckUnindexedCopies(ShardRouter& router, ShardId shard, std::vecto
 
 }  // namespace
 
-Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard,
-                                            AuditShardRequest request) {
+Task<Result<AuditFindings>> AuditChunkShard(Environment& environment, ShardRouter& router,
+                                            ShardInfo shard, AuditShardRequest request) {
   const auto map = router.GetShardMap();
   const PullDeltasRequest range{
       request.audit.epoch, shard.range_begin, shard.range_end, std::nullopt,
@@ -219,8 +297,11 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
     std::vector<ChunkHash> unindexed_hashes;
     for (auto& [hash, tally] : page.tallies) {
       const uint32_t usable_count = tally.intact_count + tally.temporary_count;
-      if (tally.is_stored && tally.recount > 0 && (tally.extent_count == 0 || has_other_replicas) &&
-          usable_count < map->replica_count && findings.IsClean()) {
+      if (tally.layout && tally.recount > 0 && findings.IsClean()) {
+        HIVEFS_CO_TRY(co_await ListRecordsAgain(listings, hash, tally));
+      } else if (tally.is_stored && tally.recount > 0 &&
+                 (tally.extent_count == 0 || has_other_replicas) &&
+                 usable_count < map->replica_count && findings.IsClean()) {
         HIVEFS_CO_TRY(co_await ListCopiesAgain(MakeCopySources(listings, 1), hash, tally));
       }
       CheckChunk(hash, tally, listings, findings);
@@ -235,6 +316,8 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
         break;
       }
     }
+    if (request.is_deep && shard.positions)
+      co_await CheckParityOfPage(environment, listings, page, findings);
     HIVEFS_CO_TRY(
         co_await CheckUnindexedCopies(router, shard.id, std::move(unindexed_hashes), findings));
   }

@@ -27,6 +27,8 @@ void AddTally(const Tally& addend, Tally& sum) {
   sum.surplus_count += addend.surplus_count;
   sum.temporary_count += addend.temporary_count;
   sum.corrupt_count += addend.corrupt_count;
+  if (addend.layout) sum.layout = addend.layout;
+  sum.records.insert(sum.records.end(), addend.records.begin(), addend.records.end());
 }
 
 }  // namespace

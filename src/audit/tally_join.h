@@ -5,9 +5,17 @@
 #include <vector>
 
 #include "protocol/audit.h"
+#include "protocol/chunk.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs::audit {
+
+// An intact record of a chunk in an erasure-coded shard.
+struct ListedRecord {
+  NodeId node;
+  Extension<FragmentId> fragment;
+  bool is_on_replica = false;
+};
 
 // What the sources say about one hash.
 struct Tally {
@@ -19,6 +27,9 @@ struct Tally {
   uint32_t surplus_count = 0;
   uint32_t temporary_count = 0;  // The part of `surplus_count` that is on the shard's replicas.
   uint32_t corrupt_count = 0;
+  // Only in an erasure-coded shard.
+  Extension<ChunkLayout> layout;
+  std::vector<ListedRecord> records;
 };
 
 struct TallyPage {

@@ -190,8 +190,12 @@ Task<> ChunkAttachmentStore::ReleaseAppliedCopies() {
 }
 
 void ChunkAttachmentStore::ReleaseTruncatedCopies() {
-  while (!staged_.empty() && staged_.rbegin()->first > shard_.replica.GetLastIndex()) {
-    ReleaseCopies(staged_.rbegin()->first);
+  const auto find_truncated_entry = [&] {
+    return staged_.upper_bound(shard_.replica.GetLastIndex());
+  };
+  for (auto entry = find_truncated_entry(); entry != staged_.end() && entry->first < kBatchIdFlag;
+       entry = find_truncated_entry()) {
+    ReleaseCopies(entry->first);
   }
 }
 

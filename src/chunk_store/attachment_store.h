@@ -15,7 +15,8 @@ struct StagedCopy {
   bool is_unreadable = false;  // Also recorded in the local store.
 };
 
-// By log index. One index may have copies from several entries that replaced each other.
+// By log index. One index may have copies from several entries that replaced each other. The keys
+// with kBatchIdFlag belong to RecordStage.
 using StagedCopyMap = std::map<uint64_t, std::vector<StagedCopy>>;
 
 // Writes the attachments of StoreChunksCommand entries to containers, and turns them into locations

@@ -14,7 +14,8 @@ namespace hivefs {
 struct StoredChunkHeader {
   ChunkDescriptor descriptor;
   Compression compression{};
-  uint32_t checksum = 0;  // The CRC32C of the stored bytes.
+  uint32_t checksum = 0;          // The CRC32C of the stored bytes.
+  Extension<ChunkLayout> layout;  // Only in an IndexRecordsCommand.
 };
 
 // Indexes or revives verified chunks. The attachment has one segment for each.
@@ -50,7 +51,16 @@ struct StartRecountCommand {
   uint64_t epoch = 0;
 };
 
+// For an erasure-coded shard. Indexes or revives chunks whose records the members have synced and
+// staged under `batch_id`, and replaces their layouts. It has no attachment.
+struct IndexRecordsCommand {
+  uint64_t batch_id = 0;
+  uint64_t fence = 0;          // No later entry has a lower `batch_id`.
+  bool is_conversion = false;  // It only replaces the layouts of chunks that are still stored.
+  StoreChunksCommand store;
+};
+
 using ChunkCommand = std::variant<StoreChunksCommand, ReviveChunksCommand, DeliverDeltasCommand,
-                                  SweepChunksCommand, StartRecountCommand>;
+                                  SweepChunksCommand, StartRecountCommand, IndexRecordsCommand>;
 
 }  // namespace hivefs

@@ -6,6 +6,7 @@
 
 #include "base/hash_sort.h"
 #include "chunk_store/stored_rows.h"
+#include "protocol/chunk_layout.h"
 
 namespace hivefs {
 namespace {
@@ -45,7 +46,8 @@ Task<> ChunkIndex::PrefetchEntries(std::vector<ChunkHash> hashes) const {
 
 ChunkIndexEntry ChunkIndex::GetEntry(const ChunkHash& hash) const {
   if (const std::optional<ChunkIndexEntry> cached = cache_.FindEntry(hash)) return *cached;
-  const ChunkIndexEntry entry = ReadEntry(hash);
+  ChunkIndexEntry entry = ReadEntry(hash);
+  entry.layout.reset();
   if (entry.size != 0) cache_.PutEntry(hash, entry);
   return entry;
 }
@@ -79,6 +81,7 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
       }
     }
     SetCondemnedEpoch(entry, 0);
+    SetLayout(entry, chunk.layout);
     PutEntry(hash, entry);
   }
   if (!candidates.empty() && uncounted_chunk_counts_.size() < kMaxTrackedBatchCount) {
@@ -87,6 +90,20 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
   PushCandidates(summary_.uploaded, candidates);
   SaveSummary();
   return is_new;
+}
+
+std::vector<bool> ChunkIndex::IndexRecords(const IndexRecordsCommand& command) {
+  CodingSummary& coding = summary_.coding.emplace(summary_.GetCodingSummary());
+  coding.fence = std::max(coding.fence, command.fence);
+  if (!command.is_conversion) return StoreChunks(command.store);
+  for (const StoredChunkHeader& chunk : command.store.chunks) {
+    ChunkIndexEntry entry = ReadEntry(chunk.descriptor.hash);
+    if (entry.size == 0) continue;
+    SetLayout(entry, chunk.layout);
+    PutEntry(chunk.descriptor.hash, entry);
+  }
+  SaveSummary();
+  return std::vector<bool>(command.store.chunks.size());
 }
 
 void ChunkIndex::ReviveChunks(const ReviveChunksCommand& command) {
@@ -195,6 +212,7 @@ void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
     condemned.push_back(hash);
   } else {
     SetCondemnedEpoch(entry, 0);
+    SetLayout(entry, std::nullopt);
     --summary_.chunk_count;
     summary_.distinct_bytes -= std::exchange(entry.size, 0);
     deleted.push_back(hash);
@@ -218,6 +236,13 @@ void ChunkIndex::SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch) {
     ++summary_.condemned_count;
     summary_.condemned_bytes += entry.size;
   }
+}
+
+void ChunkIndex::SetLayout(ChunkIndexEntry& entry, const Extension<ChunkLayout>& layout) {
+  if (!summary_.coding) return;
+  if (entry.layout && NeedsConversion(*entry.layout)) --summary_.coding->unconverted_count;
+  if (layout && NeedsConversion(*layout)) ++summary_.coding->unconverted_count;
+  entry.layout = layout;
 }
 
 std::string ChunkIndex::MakeBatchKey(const CandidateQueue& queue, uint64_t number) const {

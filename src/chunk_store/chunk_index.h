@@ -19,6 +19,11 @@ struct CandidateQueue {
   uint64_t GetBatchCount() const { return end - begin; }
 };
 
+struct CodingSummary {
+  uint64_t fence = 0;              // Of the last IndexRecordsCommand.
+  uint64_t unconverted_count = 0;  // See NeedsConversion.
+};
+
 struct ChunkIndexSummary {
   uint32_t format_version = 3;
   uint64_t chunk_count = 0;
@@ -34,7 +39,9 @@ struct ChunkIndexSummary {
   CandidateQueue released;  // Chunks whose count has reached 0, and condemned ones.
   CandidateQueue uploaded;  // Chunks that were stored with count 0.
   uint64_t sweep_end = 1;   // The running sweep takes the batches of `released` before this one.
+  Extension<CodingSummary> coding;
 
+  CodingSummary GetCodingSummary() const { return coding.value_or(CodingSummary()); }
   bool IsRecounting() const { return swept_epoch < recount_epoch; }
 };
 
@@ -55,15 +62,17 @@ class ChunkIndex {
   const ChunkIndexSummary& GetSummary() const { return summary_; }
   // Lookups block the loop, so a request first brings its entries into memory.
   Task<> PrefetchEntries(std::vector<ChunkHash> hashes) const;
-  // All fields are 0 for an unknown hash.
+  // All fields are 0 for an unknown hash. It omits the layout, which the cache does not keep.
   ChunkIndexEntry GetEntry(const ChunkHash& hash) const;
-  // The same, but it bypasses the cache.
+  // Bypasses the cache, and includes the layout.
   ChunkIndexEntry ReadEntry(const ChunkHash& hash) const;
   Task<std::vector<std::pair<ChunkHash, ChunkIndexEntry>>> ListEntries(
       const std::optional<ChunkHash>& after_hash, size_t max_count) const;
 
   // Returns, for each chunk, whether it was not stored before.
   std::vector<bool> StoreChunks(const StoreChunksCommand& command);
+  // Returns what StoreChunks returns.
+  std::vector<bool> IndexRecords(const IndexRecordsCommand& command);
   void ReviveChunks(const ReviveChunksCommand& command);
   void StartRecount(const StartRecountCommand& command);
   void DeliverDeltas(const DeliverDeltasCommand& command);
@@ -75,6 +84,7 @@ class ChunkIndex {
  private:
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);
   void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
+  void SetLayout(ChunkIndexEntry& entry, const Extension<ChunkLayout>& layout);
   void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,
                       std::vector<ChunkHash>& deleted);
   std::string MakeBatchKey(const CandidateQueue& queue, uint64_t number) const;

@@ -57,11 +57,14 @@ ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
 std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
   const Result<ChunkCommand> decoded = Decode<ChunkCommand>(command);
   if (!decoded.ok()) return UndecodableCommand{decoded.status()};
+  if (std::holds_alternative<IndexRecordsCommand>(*decoded) && !coded_)
+    return UndecodableCommand{Status(ErrorCode::kCorruption, "the pool has no erasure code")};
   ChunkIndex& index = context_.index;
   const auto batch = context_.copies.BeginBatch();
   std::visit(
       Overloaded{
           [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },
+          [&](const IndexRecordsCommand& records) { coded_->GetStage().ApplyCommand(records); },
           [&](const ReviveChunksCommand& revival) { index.ReviveChunks(revival); },
           [&](const StartRecountCommand& start) { index.StartRecount(start); },
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
@@ -92,6 +95,10 @@ Status ChunkShard::VisitNormalizedRows(const SnapshotPart& part, RowVisitor visi
   });
 }
 
+void ChunkShard::StartLeading() {
+  if (coded_) coded_->GetWriter().StartLeading();
+}
+
 void ChunkShard::ReloadState() {
   context_.copies.RequestReconciliation();
   context_.table.ActivateSnapshot();
@@ -117,7 +124,9 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .applied_index = context_.replica.GetAppliedIndex(),
       .data_loss_count = context_.replica.GetDataLossCount(),
       .loss_scan = context_.loss_scan,
-      .is_recounting = summary.IsRecounting()};
+      .is_recounting = summary.IsRecounting(),
+      .unconverted_count =
+          summary.coding ? summary.coding->unconverted_count : Extension<uint64_t>()};
 }
 
 Task<Status> ChunkShard::Settle(bool scrubs) {
@@ -125,7 +134,7 @@ Task<Status> ChunkShard::Settle(bool scrubs) {
   Status status;
   if (!is_leaving) status = co_await CatchUpWithLeader();
   if (!status.ok()) spdlog::warn("settling an outdated replica: {}", status.message());
-  co_await attachments_.ReleaseAppliedCopies();
+  co_await ReleaseStagedCopies();
   if (status.ok() && !is_leaving) attachments_.ReleaseTruncatedCopies();
   if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
   const Status repair_status = co_await repairer_.RunUrgentPasses();
@@ -138,8 +147,9 @@ Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest req
   HIVEFS_CO_TRY(context_.CheckHashes(request.hashes));
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   LookupChunksReply reply;
+  const ChunkIndex& index = context_.index;
   for (const ChunkHash& hash : request.hashes)
-    reply.entries.push_back(context_.index.GetEntry(hash));
+    reply.entries.push_back(coded_ ? index.ReadEntry(hash) : index.GetEntry(hash));
   co_return reply;
 }
 
@@ -163,6 +173,8 @@ Task<Result<ListReplicaRecordsReply>> ChunkShard::HandleListRecords(
 
 Task<Result<ChunkShardStatistics>> ChunkShard::HandleCollect(CollectChunksRequest request) {
   HIVEFS_CO_TRY(co_await collector_.CollectEpoch(request.epoch));
+  // After a restart, a member has staged the records of the last batches again.
+  if (coded_) HIVEFS_CO_TRY(co_await coded_->GetWriter().AdvanceFence(/*covers_all_batches=*/true));
   co_return GetStatistics();
 }
 
@@ -196,12 +208,16 @@ Task<> ChunkShard::CatchUpAfterStart() {
   }
 }
 
+Task<> ChunkShard::ReleaseStagedCopies() {
+  return coded_ ? coded_->GetStage().ReleaseFencedRecords() : attachments_.ReleaseAppliedCopies();
+}
+
 Task<> ChunkShard::RunRepairLoop() {
   CopyTable& copies = context_.copies;
   while (true) {
     co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
-    co_await attachments_.ReleaseAppliedCopies();
+    co_await ReleaseStagedCopies();
     std::ignore = co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
@@ -240,6 +256,7 @@ Task<std::optional<ChunkHash>> ChunkShard::ScrubCopies(std::optional<ChunkHash> 
           context_.node.AddToCounter(&ChunkStoreCounters::scrubbed_bytes,
                                      copy->location.stored_size);
       }
+      if (coded_ && context_.replica.IsLeader()) co_await coded_->GetConverter().ScrubParity(batch);
     }
     if (hashes.size() < page_count) co_return std::nullopt;
     copy_count -= page_count;

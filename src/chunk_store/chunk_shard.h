@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "chunk_store/attachment_store.h"
+#include "chunk_store/coding/coded_shard.h"
 #include "chunk_store/collector.h"
 #include "chunk_store/copy_auditor.h"
 #include "chunk_store/repairer.h"
@@ -24,7 +25,7 @@ class ChunkShard final : public StateMachine {
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command,
                                  BufferList attachment) override;
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
-  void StartLeading() override {}
+  void StartLeading() override;
   void StopLeading() override {}
   Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
     return ChunkIndex::NormalizeRow(key, value);
@@ -58,6 +59,7 @@ class ChunkShard final : public StateMachine {
   // Waits until this replica has applied every entry that committed before the call.
   Task<Status> CatchUpWithLeader();
   Task<> CatchUpAfterStart();
+  Task<> ReleaseStagedCopies();
   Task<> RunRepairLoop();
   Task<> RunScrubLoop();
   // Verifies up to `copy_count` copies after `cursor`. Returns the next cursor, nullopt at the end.
@@ -68,7 +70,10 @@ class ChunkShard final : public StateMachine {
   ChunkShardContext context_;
   ChunkAttachmentStore attachments_{context_, container_state_->staged};
   CopyReader reader_{context_, attachments_};
-  ChunkUploadService uploads_{context_, reader_};
+  const std::unique_ptr<CodedShard> coded_ =  // nullptr in a replicated pool.
+      context_.is_coded ? std::make_unique<CodedShard>(context_, container_state_->staged, reader_)
+                        : nullptr;
+  ChunkUploadService uploads_{context_, reader_, coded_.get()};
   CopyAuditor auditor_{context_, reader_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};

@@ -81,7 +81,10 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
   for (size_t index = 0; index < records.size(); ++index) {
     const ChunkHash& hash = records[index].chunk.descriptor.hash;
     if (context.copies.FindLocation(hash) != old_locations[index]) continue;
+    // A record that awaits its replacement can be intact, and still not the assigned one.
+    const bool needs_repair = context.is_coded && context.copies.NeedsRepair(hash);
     context.copies.PutLocation(hash, appended->locations[index]);
+    if (needs_repair) context.copies.EnqueueRepair(hash);
     moved_bytes += old_locations[index].stored_size;
   }
   context.node.AddToCounter(&ChunkStoreCounters::compacted_bytes, moved_bytes);

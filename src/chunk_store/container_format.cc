@@ -13,7 +13,8 @@ namespace hivefs {
 namespace {
 
 constexpr uint32_t kGroupMagic = 0x47435648;  // "HVCG"
-constexpr uint32_t kContainerFormatVersion = 1;
+constexpr uint32_t kCopyGroupVersion = 1;
+constexpr uint32_t kFragmentGroupVersion = 2;  // Each record header ends with a FragmentHeader.
 constexpr size_t kResynchronizationWindowSize = kMiB;
 constexpr int kMaxReadAttemptCount = 3;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
@@ -43,6 +44,13 @@ struct ContainerRecordHeader {
   uint32_t gap_size;  // Unused bytes before the stored bytes.
 };
 
+struct FragmentHeader {
+  uint32_t data_count;  // 0 for a whole copy.
+  uint32_t index;
+  uint32_t chunk_stored_size;
+  uint32_t chunk_checksum;
+};
+
 static_assert(std::endian::native == std::endian::little);
 static_assert(sizeof(GroupHeader) == 40 && sizeof(ContainerRecordHeader) == kRecordHeaderSize);
 
@@ -63,8 +71,25 @@ uint32_t ComputeHeaderChecksum(const GroupHeader& header) {
   return ComputeCrc32c(GetBytes(header).substr(0, offsetof(GroupHeader, checksum)));
 }
 
-constexpr size_t GetHeadersSize(size_t record_count) {
-  return sizeof(GroupHeader) + (record_count * kRecordHeaderSize);
+constexpr size_t GetRecordHeaderSize(uint32_t version) {
+  return kRecordHeaderSize + (version == kFragmentGroupVersion ? sizeof(FragmentHeader) : 0);
+}
+
+constexpr size_t GetHeadersSize(uint32_t version, size_t record_count) {
+  return sizeof(GroupHeader) + (record_count * GetRecordHeaderSize(version));
+}
+
+FragmentHeader EncodeFragmentHeader(const FragmentId& fragment) {
+  return {fragment.data_count, fragment.index, fragment.encoding.stored_size,
+          fragment.encoding.checksum};
+}
+
+Extension<FragmentId> DecodeFragmentHeader(std::string_view bytes, Compression compression) {
+  const auto header = LoadHeader<FragmentHeader>(bytes);
+  if (header.data_count == 0) return std::nullopt;
+  return FragmentId{.encoding = {compression, header.chunk_stored_size, header.chunk_checksum},
+                    .data_count = static_cast<uint8_t>(header.data_count),
+                    .index = static_cast<uint8_t>(header.index)};
 }
 
 constexpr uint64_t GetPaddingSize(uint64_t offset) { return -offset % kDiskBlockSize; }
@@ -134,10 +159,10 @@ Result<GroupHeader> DecodeGroupHeader(GroupPosition position, std::string_view b
       header.container != position.container.value || header.offset != position.offset) {
     return MakeError(ErrorCode::kCorruption, "no group header at offset {}", position.offset);
   }
-  if (header.version != kContainerFormatVersion) {
+  if (header.version != kCopyGroupVersion && header.version != kFragmentGroupVersion) {
     return MakeError(ErrorCode::kUnsupportedVersion,
-                     "the container has format version {}, and this program supports {}",
-                     header.version, kContainerFormatVersion);
+                     "the container has format version {}, and this program supports 1 to {}",
+                     header.version, kFragmentGroupVersion);
   }
   if (header.record_count > kMaxGroupRecordCount) {
     return MakeError(ErrorCode::kCorruption, "record_count {} is too large", header.record_count);
@@ -151,7 +176,7 @@ Task<Result<DecodedRecordGroup>> ReadRecordGroup(File& file, GroupPosition posit
                                                  size_t window_size) {
   if (window.empty()) window = HIVEFS_CO_TRY(co_await file.Read(position.offset, window_size));
   const GroupHeader header = HIVEFS_CO_TRY(DecodeGroupHeader(position, window.view()));
-  const size_t headers_size = GetHeadersSize(header.record_count);
+  const size_t headers_size = GetHeadersSize(header.version, header.record_count);
   if (window.size() >= headers_size) co_return DecodeRecordGroup(position, window.view());
   const Buffer headers = HIVEFS_CO_TRY(co_await file.Read(position.offset, headers_size));
   co_return DecodeRecordGroup(position, headers.view());
@@ -175,7 +200,11 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
   HIVEFS_CHECK(records.size() <= kMaxGroupRecordCount);
   EncodedRecordGroup group{.buffers = {Buffer()}};
   std::string headers(sizeof(GroupHeader), '\0');
-  auto end_offset = static_cast<uint32_t>(position.offset + GetHeadersSize(records.size()));
+  const bool has_fragments = std::ranges::any_of(
+      records, [](const ContainerRecord& record) { return record.chunk.fragment.has_value(); });
+  const uint32_t version = has_fragments ? kFragmentGroupVersion : kCopyGroupVersion;
+  auto end_offset =
+      static_cast<uint32_t>(position.offset + GetHeadersSize(version, records.size()));
   const std::vector<uint32_t> offsets = AppendChunkBytes(records, end_offset, group.buffers);
   for (const auto& [shard, log_index, chunk, checksum] : records) {
     const uint32_t offset = offsets[group.locations.size()];
@@ -187,7 +216,8 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
          .stored_size = stored_size,
          .size = chunk.descriptor.size,
          .compression = chunk.compression,
-         .checksum = checksum});
+         .checksum = checksum,
+         .fragment = chunk.fragment});
     headers.append(
         GetBytes(ContainerRecordHeader{.hash = chunk.descriptor.hash.bytes,
                                        .log_index = log_index,
@@ -197,11 +227,13 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
                                        .checksum = checksum,
                                        .compression = static_cast<uint32_t>(chunk.compression),
                                        .gap_size = offset - end_offset}));
+    if (has_fragments)
+      headers.append(GetBytes(EncodeFragmentHeader(chunk.fragment.value_or(FragmentId()))));
     end_offset = offset + stored_size;
   }
   GroupHeader header{
       .magic = kGroupMagic,
-      .version = kContainerFormatVersion,
+      .version = version,
       .container = position.container.value,
       .offset = position.offset,
 
@@ -215,7 +247,7 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
 
 Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string_view bytes) {
   const GroupHeader header = HIVEFS_TRY(DecodeGroupHeader(position, bytes));
-  const size_t headers_size = GetHeadersSize(header.record_count);
+  const size_t headers_size = GetHeadersSize(header.version, header.record_count);
   const auto make_error = [&] {
     return MakeError(ErrorCode::kCorruption, "damaged record headers at offset {}",
                      position.offset);
@@ -227,7 +259,8 @@ Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string
   }
   DecodedRecordGroup group;
   uint64_t offset = position.offset + headers_size;
-  for (size_t start = sizeof(header); start < headers_size; start += kRecordHeaderSize) {
+  const size_t header_size = GetRecordHeaderSize(header.version);
+  for (size_t start = sizeof(header); start < headers_size; start += header_size) {
     const auto record = LoadHeader<ContainerRecordHeader>(bytes.substr(start));
     if (record.size > kMaxChunkSize || record.stored_size > record.size) return make_error();
     offset += record.gap_size;
@@ -242,6 +275,9 @@ Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string
                       .size = record.size,
                       .compression = static_cast<Compression>(record.compression),
                       .checksum = record.checksum}});
+    ChunkLocation& location = group.records.back().location;
+    location.fragment = DecodeFragmentHeader(
+        bytes.substr(start, header_size).substr(kRecordHeaderSize), location.compression);
     offset += record.stored_size;
   }
   offset += GetPaddingSize(offset);

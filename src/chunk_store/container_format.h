@@ -28,9 +28,13 @@ struct ChunkLocation {
   uint32_t size = 0;
   Compression compression{};
   uint32_t checksum = 0;  // The CRC32C of the stored bytes.
+  Extension<FragmentId> fragment;
 
   bool operator==(const ChunkLocation&) const = default;
 };
+
+// A record of an erasure-coded shard has this flag and its batch id in place of a log index.
+inline constexpr uint64_t kBatchIdFlag = uint64_t{1} << 63;
 
 // A chunk to append to a container.
 struct ContainerRecord {

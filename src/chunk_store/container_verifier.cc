@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunk_store/chunk_shard.h"
+#include "chunk_store/coding/orphan_records.h"
 #include "chunk_store/stored_rows.h"
 #include "protocol/control.h"
 #include "raft/types.h"
@@ -40,13 +41,20 @@ std::vector<ChunkHash> GetRecordHashes(const Records& records) {
   return hashes;
 }
 
-bool LacksIndexedChunk(ChunkShardContext& shard, const ChunkHash& hash) {
+// True if `record` could be the one that the replica lacks of an indexed chunk.
+bool LacksIndexedChunk(ChunkShardContext& shard, const ScannedRecord& record) {
+  const ChunkHash& hash = record.hash;
+  if (shard.is_coded) {
+    const RecordAssignment assignment = shard.GetAssignment(hash);
+    return assignment.Matches(record.location.fragment) && !shard.HoldsRecord(hash, assignment);
+  }
   return !shard.copies.HoldsIndexedChunk(hash) && shard.index.ReadEntry(hash).size != 0;
 }
 
-// True if the index has been lost with all of its replicas, and a file still uses the chunk.
-bool IsReferencedButNotStored(const ChunkIndexEntry& entry) {
-  return entry.size == 0 && entry.reference_count != 0;
+// True if the index has been lost with all of its replicas, and a file still uses the chunk. An
+// erasure-coded shard leaves such chunks to RecoverOrphanRecords.
+bool IsReferencedButNotStored(const ChunkShardContext& shard, const ChunkIndexEntry& entry) {
+  return !shard.is_coded && entry.size == 0 && entry.reference_count != 0;
 }
 
 // A leaving replica may never receive a current index, so it offers all of its records to the move.
@@ -63,11 +71,11 @@ Task<Records> SelectNeededRecords(ChunkShardContext& shard, Records records, Evi
       needed.push_back(record);
       continue;
     }
-    if (LacksIndexedChunk(shard, record.hash)) {
+    if (LacksIndexedChunk(shard, record)) {
       if (shard.copies.FindLocation(record.hash) == record.location) continue;  // Damaged.
-      (shard.IsHolder() ? needed : surplus).push_back(record);
+      (shard.IsHolder() || shard.is_coded ? needed : surplus).push_back(record);
     } else if (evidence == Evidence::kGarbage &&
-               IsReferencedButNotStored(shard.index.ReadEntry(record.hash))) {
+               IsReferencedButNotStored(shard, shard.index.ReadEntry(record.hash))) {
       needed.push_back(record);
     }
   }
@@ -100,26 +108,29 @@ Task<Status> UploadRecord(ChunkShardContext& shard, ScannedRecord record, Buffer
 // These two return the number of adopted records.
 Task<Result<uint64_t>> AdoptBatch(ChunkShardContext& shard, Records records, Evidence evidence) {
   co_await shard.table.WaitForMemtableSpace();
-  records = co_await SelectNeededRecords(shard, std::move(records), evidence);
   uint64_t adopted_count = 0;
-  for (const ScannedRecord& record : records) {
+  for (const ScannedRecord& record : co_await SelectNeededRecords(shard, records, evidence)) {
     const ChunkLocation& location = record.location;
     const Result<Buffer> bytes = co_await shard.node.containers.ReadCopy(location);
     if (bytes.status().code() == ErrorCode::kCorruption) continue;
     HIVEFS_CO_TRY(bytes.status());
-    if (LacksIndexedChunk(shard, record.hash)) {
+    if (LacksIndexedChunk(shard, record)) {
       AdoptCopy(shard, record);
       ++adopted_count;
     } else if (MayBeNeededByMove(shard, record.hash, evidence)) {
       shard.copies.RequestReconciliation();  // Drops unindexed copies if the move is reversed.
       AdoptCopy(shard, record);
       ++adopted_count;
-    } else if (IsReferencedButNotStored(shard.index.ReadEntry(record.hash))) {
+    } else if (IsReferencedButNotStored(shard, shard.index.ReadEntry(record.hash))) {
       HIVEFS_CO_TRY(co_await UploadRecord(shard, record, *bytes));
       ++adopted_count;
     }
   }
-  co_return adopted_count;
+  if (!shard.is_coded || evidence != Evidence::kGarbage) co_return adopted_count;
+  std::vector<ChunkIndexEntry> entries;
+  for (const ScannedRecord& record : records) entries.push_back(shard.index.ReadEntry(record.hash));
+  const auto stored_count = HIVEFS_CO_TRY(co_await RecoverOrphanRecords(shard, records, entries));
+  co_return adopted_count + stored_count;
 }
 
 Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records records,
@@ -141,11 +152,16 @@ Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records rec
   uint64_t adopted_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
     const ScannedRecord& record = records[index];
-    const bool needs_upload = IsReferencedButNotStored(lookup.entries[index]);
+    const bool needs_upload = IsReferencedButNotStored(shard, lookup.entries[index]);
     const std::optional<ChunkLocation> location = shard.copies.FindLocation(record.hash);
+    const auto is_of_layout = [&layout = lookup.entries[index].layout](const ChunkLocation& copy) {
+      return !layout || IsRecordOfLayout(*layout, copy.fragment);
+    };
+    if (!is_of_layout(record.location)) continue;
     const bool has_copy =
-        location == record.location || (location && shard.node.containers.ContainsCopy(*location) &&
-                                        !shard.copies.NeedsRepair(record.hash));
+        location == record.location ||
+        (location && is_of_layout(*location) && shard.node.containers.ContainsCopy(*location) &&
+         !shard.copies.NeedsRepair(record.hash));
     if (!needs_upload && (lookup.entries[index].size == 0 || has_copy)) continue;
     const Result<Buffer> bytes = co_await shard.node.containers.ReadCopy(record.location);
     if (bytes.status().code() == ErrorCode::kCorruption) continue;
@@ -159,12 +175,16 @@ Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records rec
     }
     ++adopted_count;
   }
-  co_return adopted_count;
+  if (!shard.is_coded) co_return adopted_count;
+  const auto stored_count =
+      HIVEFS_CO_TRY(co_await RecoverOrphanRecords(shard, records, lookup.entries));
+  co_return adopted_count + stored_count;
 }
 
 Task<Result<uint64_t>> AdoptShardRecords(ChunkShardContext& shard, Records records,
                                          Evidence evidence, uint64_t required_epoch) {
   uint64_t adopted_count = 0;
+  Status orphan_status;
   for (std::span remaining(records); !remaining.empty();) {
     const std::span batch = remaining.first(std::min(remaining.size(), kBatchRecordCount));
     remaining = remaining.subspan(batch.size());
@@ -175,10 +195,16 @@ Task<Result<uint64_t>> AdoptShardRecords(ChunkShardContext& shard, Records recor
     auto adoption = evidence == Evidence::kGarbage && is_outdated
                         ? AdoptBatchForLeader(shard, {batch.begin(), batch.end()}, required_epoch)
                         : AdoptBatch(shard, {batch.begin(), batch.end()}, evidence);
-    const uint64_t count = HIVEFS_CO_TRY(co_await adoption);
-    adopted_count += count;
+    const Result<uint64_t> count = co_await adoption;
+    // The other members need the orphans of the later batches too.
+    if (count.status().code() == ErrorCode::kConflict) {
+      orphan_status = count.status();
+    } else {
+      adopted_count += HIVEFS_CO_TRY(count);
+    }
     co_await YieldToLoop();
   }
+  HIVEFS_CO_TRY(orphan_status);
   co_return adopted_count;
 }
 
@@ -368,7 +394,9 @@ Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
   for (const ContainerSummary& container : node_.containers.ListContainers()) {
     if (container.is_pinned && container.size == 0) continue;  // Its file may not exist yet.
     const Status status = co_await AdoptRecords(container.id, Evidence::kGarbage, epoch, shards);
-    if (status.code() != ErrorCode::kErrno) HIVEFS_CO_TRY(status);
+    // An orphan that remains blocks the move like an unreadable container, until the next scan.
+    if (status.code() != ErrorCode::kErrno && status.code() != ErrorCode::kConflict)
+      HIVEFS_CO_TRY(status);
     has_unreadable_containers |= !status.ok();
   }
   next_rescan_time_ = GetTime() + kEpochRequestInterval;

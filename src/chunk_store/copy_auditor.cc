@@ -43,7 +43,7 @@ Task<Result<ListReplicaRecordsReply>> CopyAuditor::HandleListRecords(
         // Reads do not use the record header, so the bytes decide.
         status = (co_await reader_.ReadSingleCopy({hash, location}, true)).status();
       }
-      if (!IsAbsenceError(status)) reply.records.push_back({hash, !status.ok()});
+      if (!IsAbsenceError(status)) reply.records.push_back({hash, !status.ok(), location.fragment});
     }
   }
   if (reply.is_end) windows_.erase(request.listing_id);
@@ -156,7 +156,8 @@ Task<Result<std::vector<ChunkHash>>> CopyAuditor::VerifyCopies(std::vector<Copy>
     const Buffer bytes = buffer.Slice(first - begin, last - first);
     if (!is_deep) return MatchesRecordHeader(bytes.view(), hash, location);
     return ComputeCrc32c(bytes.view()) == location.checksum &&
-           VerifyChunk({{hash, location.size}, location.compression, bytes}).ok();
+           (location.fragment ||
+            VerifyChunk({{hash, location.size}, location.compression, bytes}).ok());
   };
   auto find_suspects = [is_intact, copies = std::move(copies)] {
     std::vector<ChunkHash> suspects;

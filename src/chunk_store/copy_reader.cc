@@ -79,8 +79,9 @@ Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation l
   if (!bytes.ok()) co_return bytes.status();
   EncodedChunk chunk{.descriptor = {.hash = hash, .size = location.size},
                      .compression = location.compression,
-                     .bytes = *std::move(bytes)};
-  if (verifies_hash) {
+                     .bytes = *std::move(bytes),
+                     .fragment = location.fragment};
+  if (verifies_hash && !chunk.fragment) {
     HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
         [chunk] { return Status(VerifyChunk(chunk).status()); }));
   }
@@ -115,10 +116,14 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
   std::vector<RequestedCopy> reads;
   uint64_t cached_bytes = 0;
   uint64_t disk_bytes = 0;
+  const auto is_redundant = [&](const ChunkHash& hash) {
+    return request.avoided_positions && IsCopySentByOtherMember(hash, *request.avoided_positions);
+  };
   for (const ChunkHash& hash : request.hashes) {
     if (cached_bytes + disk_bytes + kMaxChunkSize > kMaxRequestChunkBytes) break;
     EncodedChunk& chunk = reply.chunks.emplace_back();
     if (!request.verifies_hashes) chunk = node.cache.FindChunk(hash).value_or(EncodedChunk());
+    if (!chunk.bytes.empty() && !chunk.fragment && is_redundant(hash)) chunk = {};
     cached_bytes += chunk.bytes.size();
     if (!chunk.bytes.empty()) continue;
     std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
@@ -126,6 +131,7 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
       if (!staged) staged = attachments_.FindStagedCopies(request.hashes);
       if (staged->contains(hash)) location = staged->at(hash);
     }
+    if (location && !location->fragment && is_redundant(hash)) location.reset();
     if (location) disk_bytes += location->stored_size;
     reads.push_back({hash, location});
   }
@@ -158,6 +164,14 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
   co_return reply;
 }
 
+bool CopyReader::IsCopySentByOtherMember(const ChunkHash& hash, uint32_t avoided_positions) {
+  const Extension<ChunkLayout> layout = shard_.index.ReadEntry(hash).layout;
+  const auto position = FindPosition(shard_.GetShardInfo(), shard_.node.options.node);
+  return layout && position &&
+         HasEarlierCopy(GetErasureCode(*shard_.node.router.GetShardMap()), hash, *layout,
+                        avoided_positions, *position);
+}
+
 Task<> CopyReader::PrefetchUncachedLocations(std::vector<ChunkHash> hashes) {
   std::erase_if(hashes, [this](const ChunkHash& hash) {
     return shard_.node.cache.FindChunk(hash).has_value();
@@ -174,7 +188,8 @@ Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest req
     if (!location || !shard_.copies.HoldsIndexedChunk(hash)) continue;
     copy = ChunkCopy{.path = shard_.node.containers.GetPath(location->container),
                      .offset = location->offset,
-                     .stored_size = location->stored_size};
+                     .stored_size = location->stored_size,
+                     .fragment = location->fragment};
   }
   co_return reply;
 }

@@ -31,6 +31,9 @@ class CopyReader {
   // Bypasses the cache. A result is kNotFound if the replica has no copy.
   Task<std::vector<Result<LocatedChunk>>> ReadCopies(const std::vector<ChunkHash>& hashes,
                                                      bool verifies_hashes);
+  // As ReadCopies, at the given locations. A fragment has only its checksum verified.
+  Task<std::vector<Result<LocatedChunk>>> ReadRequestedCopies(std::vector<RequestedCopy> copies,
+                                                              bool verifies_hashes);
   // Reads one copy by itself, and follows it if compaction moves it.
   Task<Result<LocatedChunk>> ReadSingleCopy(RequestedCopy copy, bool verifies_hash);
 
@@ -42,13 +45,13 @@ class CopyReader {
   Task<Result<LocateChunksReply>> HandleLocate(LocateChunksRequest request);
 
  private:
-  Task<std::vector<Result<LocatedChunk>>> ReadRequestedCopies(std::vector<RequestedCopy> copies,
-                                                              bool verifies_hashes);
   // Uses `bytes`, from a merged read, unless they are an error.
   Task<Result<LocatedChunk>> CompleteMergedRead(RequestedCopy copy, Result<Buffer> bytes,
                                                 bool verifies_hash);
   Task<Result<LocatedChunk>> CheckCopy(ChunkHash hash, ChunkLocation location, Result<Buffer> bytes,
                                        bool verifies_hash);
+  // See ReadChunksRequest::avoided_positions.
+  bool IsCopySentByOtherMember(const ChunkHash& hash, uint32_t avoided_positions);
   Task<> PrefetchUncachedLocations(std::vector<ChunkHash> hashes);
   void ReportDamage(const ChunkHash& hash, const Status& error);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <tuple>
 
 #include "protocol/chunk.h"
 
@@ -20,10 +21,11 @@ class ChunkEntryCache {
             std::bit_floor(std::max<uint64_t>(memory_bytes / 2 / kSlotSize, 16)) / 8 * 7 - 1) {}
 
   std::optional<ChunkIndexEntry> FindEntry(const ChunkHash& hash) {
-    if (const auto found = young_.find(hash); found != young_.end()) return found->second;
+    if (const auto found = young_.find(hash); found != young_.end())
+      return MakeEntry(found->second);
     const auto found = old_.find(hash);
     if (found == old_.end()) return std::nullopt;
-    const ChunkIndexEntry entry = found->second;
+    const ChunkIndexEntry entry = MakeEntry(found->second);
     PutEntry(hash, entry);
     return entry;
   }
@@ -34,13 +36,13 @@ class ChunkEntryCache {
 
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
     if (young_.size() >= generation_size_) old_ = std::exchange(young_, {});
-    young_[hash] = entry;
+    young_[hash] = MakeSlot(entry);
   }
 
   void UpdateEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
     for (Generation* generation : {&young_, &old_}) {
       if (const auto found = generation->find(hash); found != generation->end())
-        found->second = entry;
+        found->second = MakeSlot(entry);
     }
   }
 
@@ -50,7 +52,17 @@ class ChunkEntryCache {
   }
 
  private:
-  using Generation = absl::flat_hash_map<ChunkHash, ChunkIndexEntry>;
+  // The fields of an entry without its layout, which would enlarge each slot by a third.
+  using Slot = std::tuple<uint32_t, int64_t, uint64_t, uint64_t>;
+  static Slot MakeSlot(const ChunkIndexEntry& entry) {
+    return {entry.size, entry.reference_count, entry.condemned_epoch, entry.upload_batch};
+  }
+  static ChunkIndexEntry MakeEntry(const Slot& slot) {
+    const auto& [size, reference_count, condemned_epoch, upload_batch] = slot;
+    return {size, reference_count, condemned_epoch, upload_batch};
+  }
+
+  using Generation = absl::flat_hash_map<ChunkHash, Slot>;
   static constexpr uint64_t kSlotSize = sizeof(Generation::value_type) + 1;
 
   const uint64_t generation_size_;

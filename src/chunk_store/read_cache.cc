@@ -47,6 +47,16 @@ void NodeReadCache::RecordRead(const EncodedChunk& chunk) {
   }
 }
 
+void NodeReadCache::EraseChunk(const ChunkHash& hash) {
+  const MutexLock lock(mutex_);
+  if (const auto position = positions_.extract(hash)) {
+    used_bytes_ -= GetMemorySize(*position.mapped());
+    chunks_.erase(position.mapped());
+  }
+  if (const auto found = new_chunks_.find(hash); found != new_chunks_.end())
+    new_bytes_ -= std::exchange(found->second.bytes, {}).size();
+}
+
 void NodeReadCache::AdmitChunk(const EncodedChunk& chunk) {
   const ChunkHash& hash = chunk.descriptor.hash;
   EncodedChunk copy = chunk;

@@ -22,6 +22,8 @@ class NodeReadCache {
 
   std::optional<EncodedChunk> FindChunk(const ChunkHash& hash);
   void RecordRead(const EncodedChunk& chunk);
+  // For a record that may have been replaced. FindChunk may then return it with no bytes.
+  void EraseChunk(const ChunkHash& hash);
 
  private:
   void AdmitChunk(const EncodedChunk& chunk);

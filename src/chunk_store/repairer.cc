@@ -1,6 +1,7 @@
 #include "chunk_store/repairer.h"
 
 #include "base/checksum.h"
+#include "chunk_store/coding/record_repair.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
@@ -96,6 +97,7 @@ Task<Status> ChunkRepairer::RunPass() {
   is_waiting_for_peer_ = false;
   refused_bytes_ = 0;
   write_status_ = {};
+  shard_.RefreshPlacement();
   while ((shard_.copies.NeedsReconciliation() && shard_.CanDropUnindexedCopies()) ||
          (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
@@ -136,14 +138,11 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
     co_return MakeError(ErrorCode::kConflict, "the shard map has version {}, not {}", map_version,
                         request.map_version);
   }
+  shard_.RefreshPlacement();
   ConfirmCopiesReply reply{.holds_all_chunks = shard_.copies.HoldsAllIndexedChunks(),
                            .node = shard_.node.options.node};
-  for (const ChunkHash& hash : request.hashes) {
-    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
-    const bool is_held = location && shard_.node.containers.ContainsCopy(*location) &&
-                         !shard_.copies.NeedsRepair(hash);
-    reply.is_held.push_back(is_held ? 1 : 0);
-  }
+  for (const ChunkHash& hash : request.hashes)
+    reply.is_held.push_back(shard_.HoldsRecord(hash, shard_.GetAssignment(hash)) ? 1 : 0);
   // A flush delays the whole node, and a reply that confirms nothing needs none.
   if (reply.holds_all_chunks || std::ranges::count(reply.is_held, 1) > 0) co_await FlushRepairs();
   co_return reply;
@@ -190,13 +189,21 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
   std::vector<ChunkHash> absent_hashes;
   const auto last_hash =
       shard_.table.VisitRows(after_hash, kReconcilePageCount, [&](const TableRow& row) {
-        const auto& [entry, location] = row.values;
-        if (!entry || Decode<ChunkIndexEntry>(*entry)->size == 0) {
+        const auto& [entry_bytes, location_bytes] = row.values;
+        const auto entry = entry_bytes ? *Decode<ChunkIndexEntry>(*entry_bytes) : ChunkIndexEntry();
+        if (entry.size == 0) {
           unindexed_hashes.push_back(row.hash);
-        } else if (!location ||
-                   !shard_.node.containers.ContainsCopy(*Decode<ChunkLocation>(*location))) {
-          absent_hashes.push_back(row.hash);
+          return;
         }
+        const auto assignment =
+            entry.layout ? shard_.FindAssignment(row.hash, *entry.layout) : std::nullopt;
+        bool is_correct = assignment && !assignment->has_record;
+        if (location_bytes) {
+          const auto location = *Decode<ChunkLocation>(*location_bytes);
+          is_correct = shard_.node.containers.ContainsCopy(location) &&
+                       (!assignment || assignment->Matches(location.fragment));
+        }
+        if (!is_correct) absent_hashes.push_back(row.hash);
       });
   if (!unindexed_hashes.empty() && !shard_.CanDropUnindexedCopies()) {
     unindexed_hashes.clear();
@@ -249,8 +256,12 @@ Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   hashes = co_await SelectChunksToFetch(std::move(hashes), records);
   if (hashes.empty() && records.empty()) co_return;
   uint64_t max_byte_count = 0;
-  for (const ChunkHash& hash : hashes)
-    max_byte_count += kRecordHeaderSize + shard_.index.ReadEntry(hash).size;
+  for (const ChunkHash& hash : hashes) {
+    const ChunkIndexEntry entry = shard_.index.ReadEntry(hash);
+    const ErasureCode code = GetErasureCode(*shard_.node.router.GetShardMap());
+    const uint32_t part_count = entry.layout ? CountRequiredRecords(code, *entry.layout) : 1;
+    max_byte_count += kRecordHeaderSize + (entry.size / part_count);
+  }
   for (const ContainerRecord& record : records)
     max_byte_count += kRecordHeaderSize + record.chunk.bytes.size();
   std::shared_ptr<void> reservation =
@@ -279,8 +290,10 @@ Task<> ChunkRepairer::DropDamagedCopies(std::vector<ChunkHash> hashes) {
   if (hashes.empty()) co_return;
   // A read error may be transient. No holder confirms a copy that is in its repair queue, so two
   // replicas cannot each drop theirs in favour of the other's.
-  const std::vector<bool> is_confirmed =
-      co_await shard_.ConfirmHolderCopies(hashes, /*needs_all_holders=*/false);
+  auto confirmation = shard_.is_coded
+                          ? ConfirmReadableChunks(shard_, hashes)
+                          : shard_.ConfirmHolderCopies(hashes, /*needs_all_holders=*/false);
+  const std::vector<bool> is_confirmed = co_await confirmation;
   const auto batch = copies.BeginBatch();
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (!is_confirmed[index] || !copies.NeedsRepair(hashes[index])) continue;
@@ -297,9 +310,13 @@ Task<> ChunkRepairer::FetchChunks(std::vector<ChunkHash> hashes,
   Duration round_trip_time{};
   TaskScope measurement;
   if (NeedsShortBatches(shard_.node)) measurement.Spawn(MeasureRoundTrip(shard_, round_trip_time));
+  RequiredFragments fragments;
+  for (const ChunkHash& hash : hashes) {
+    if (const auto fragment = shard_.GetAssignment(hash).fragment) fragments[hash] = *fragment;
+  }
   const TimePoint start_time = GetTime();
   std::vector<Result<EncodedChunk>> chunks =
-      co_await fetcher_.ReadEncodedChunks(hashes, start_time + kRepairReadTimeout);
+      co_await fetcher_.ReadEncodedChunks(hashes, start_time + kRepairReadTimeout, &fragments);
   std::atomic<uint64_t>& batch_bytes = shard_.node.slow_repair_batch_bytes;
   batch_bytes = std::clamp(GetTime() - start_time < round_trip_time + kSlowRepairBatchDuration
                                ? batch_bytes * 2
@@ -330,16 +347,23 @@ Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
   if (shard_.IsHolder()) {  // The usual case needs no local read.
     std::erase_if(hashes, [&](const ChunkHash& hash) {
       if (shard_.copies.FindLocation(hash) || shard_.index.ReadEntry(hash).size == 0) return false;
-      selected.push_back(hash);
+      if (shard_.GetAssignment(hash).has_record) {
+        selected.push_back(hash);
+      } else {
+        shard_.copies.DequeueRepair(hash);
+      }
       return true;
     });
   }
   const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
+  std::vector<ChunkHash> unassigned;
   for (size_t index = 0; index < hashes.size(); ++index) {
     const ChunkHash& hash = hashes[index];
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
     if (shard_.index.GetEntry(hash).size == 0) {
       shard_.copies.EraseChunk(hash);
+    } else if (location && !shard_.GetAssignment(hash).Matches(location->fragment)) {
+      unassigned.push_back(hash);
     } else if (copies[index].ok() &&
                !shard_.node.containers.ContainsCopy(copies[index]->location)) {
       records.push_back({.shard = shard_.id,
@@ -354,6 +378,12 @@ Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
       selected.push_back(hash);
     }
   }
+  if (unassigned.empty()) co_return selected;
+  const std::vector<ChunkHash> replaceable = co_await ResolveUnassignedRecords(shard_, unassigned);
+  selected.insert(selected.end(), replaceable.begin(), replaceable.end());
+  is_waiting_for_peer_ |= std::ranges::count_if(unassigned, [this](const ChunkHash& hash) {
+                            return shard_.copies.NeedsRepair(hash);
+                          }) > std::ssize(replaceable);
   co_return selected;
 }
 
@@ -370,6 +400,10 @@ Task<uint64_t> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> record
     for (size_t index = 0; index < records.size(); ++index) {
       const ChunkHash& hash = records[index].chunk.descriptor.hash;
       if (!shard_.copies.NeedsRepair(hash)) continue;  // Deleted or uploaded meanwhile.
+      if (!shard_.GetAssignment(hash).Matches(records[index].chunk.fragment)) {
+        is_waiting_for_peer_ = true;  // The layout or the position has changed meanwhile.
+        continue;
+      }
       shard_.copies.PutLocation(hash, appended->locations[index]);
       byte_count += records[index].chunk.bytes.size();
     }

@@ -1,5 +1,6 @@
 #include "chunk_store/shard_context.h"
 
+#include "chunk_store/stored_rows.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -20,6 +21,7 @@ ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& ra
     : node(node_context),
       replica(raft_replica),
       id(replica.GetShardId()),
+      is_coded(node.router.GetShardMap()->erasure_code.has_value()),
       table(node.environment, node.runs, replica.GetLocalStore(), id, GetShardIndexMemory(node)),
       index(replica.GetStore(), table, GetShardIndexMemory(node).entry_cache_bytes),
       copies(replica.GetLocalStore(), table, node.containers, usage) {}
@@ -59,6 +61,30 @@ void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
   } else {
     copies.MarkSparse();
   }
+}
+
+std::optional<RecordAssignment> ChunkShardContext::FindAssignment(const ChunkHash& hash,
+                                                                  const ChunkLayout& layout) {
+  if (!map_) RefreshPlacement();
+  if (!position_) return std::nullopt;
+  return GetRecordAssignment(GetErasureCode(*map_), hash, layout, *position_);
+}
+
+RecordAssignment ChunkShardContext::GetAssignment(const ChunkHash& hash) {
+  if (!is_coded) return {.has_record = true};
+  const Extension<ChunkLayout> layout = index.ReadEntry(hash).layout;
+  if (!layout) return {};
+  if (const auto assignment = FindAssignment(hash, *layout)) return *assignment;
+  const std::optional<ChunkLocation> location = copies.FindLocation(hash);
+  if (!location || !IsRecordOfLayout(*layout, location->fragment)) return {};
+  return {.has_record = true, .fragment = location->fragment};
+}
+
+bool ChunkShardContext::HoldsRecord(const ChunkHash& hash,
+                                    const RecordAssignment& assignment) const {
+  const std::optional<ChunkLocation> location = copies.FindLocation(hash);
+  return location && assignment.Matches(location->fragment) &&
+         node.containers.ContainsCopy(*location) && !copies.NeedsRepair(hash);
 }
 
 Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<ChunkHash> hashes,
@@ -115,6 +141,16 @@ void ChunkShardContext::RefreshPlacement() {
   std::ranges::sort(sources);
   if (!std::ranges::includes(source_nodes_, sources)) copies.ResetVerdicts();
   source_nodes_ = std::move(sources);
+  if (is_coded) RefreshPosition();
+}
+
+void ChunkShardContext::RefreshPosition() {
+  constexpr std::string_view kPositionKey = "p";
+  position_ = FindPosition(*info_, node.options.node);
+  ShardStore& store = replica.GetLocalStore();
+  if (!position_ || FindStoredValue<uint32_t>(store, kPositionKey) == position_) return;
+  copies.RequestReconciliation();
+  store.Put(kPositionKey, EncodeToString(*position_));
 }
 
 }  // namespace hivefs

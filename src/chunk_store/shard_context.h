@@ -5,6 +5,7 @@
 #include "chunk_store/chunk_index.h"
 #include "chunk_store/copy_table.h"
 #include "chunk_store/node_context.h"
+#include "protocol/chunk_layout.h"
 
 namespace hivefs {
 
@@ -29,6 +30,14 @@ class ChunkShardContext {
   Status CheckHashes(const std::vector<ChunkHash>& hashes);
   // Records that an indexed chunk has no copy here.
   void HandleAbsentChunk(const ChunkHash& hash);
+  // The record that this replica must have of a chunk with `layout`, in an erasure-coded shard.
+  // Returns nullopt if the replica is leaving, and so has no position.
+  std::optional<RecordAssignment> FindAssignment(const ChunkHash& hash, const ChunkLayout& layout);
+  // The same by the index. A leaving replica is assigned the record of the layout that it has, and
+  // any replica of a replicated shard a whole copy.
+  RecordAssignment GetAssignment(const ChunkHash& hash);
+  // True if the location of `hash` names that record, and it is not known to be damaged.
+  bool HoldsRecord(const ChunkHash& hash, const RecordAssignment& assignment) const;
   // For a replica that is no holder. Returns for each hash whether all holders, or with
   // `needs_all_holders` false any of them, have a durable copy under the present shard map.
   // See also ConfirmCopiesRequest::verifies_copies.
@@ -40,6 +49,7 @@ class ChunkShardContext {
   ChunkNodeContext& node;
   Replica& replica;
   const ShardId id;
+  const bool is_coded;
   ChunkTable table;
   ChunkIndex index;
   CopyTable copies;
@@ -50,8 +60,12 @@ class ChunkShardContext {
   uint64_t adoption_log_index = 0;
 
  private:
+  // Requests a reconciliation if the copies were last compared for another position.
+  void RefreshPosition();
+
   std::shared_ptr<const ShardMap> map_;
   const ShardInfo* info_ = nullptr;
+  std::optional<uint32_t> position_;
   std::vector<NodeId> holders_;
   std::vector<NodeId> source_nodes_;  // The replicas whose nodes are not lost.
 };

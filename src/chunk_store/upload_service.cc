@@ -54,8 +54,9 @@ Result<std::vector<ContainerRecord>> VerifyUploadedChunks(std::vector<EncodedChu
 
 }  // namespace
 
-ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader)
-    : shard_(shard), reader_(reader), proposal_slots_(kConcurrentProposalCount) {}
+ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader,
+                                       CodedShard* coded)
+    : shard_(shard), reader_(reader), coded_(coded), proposal_slots_(kConcurrentProposalCount) {}
 
 Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
                                                          OfferRequest request) {
@@ -122,7 +123,7 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
 Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
                                                   const std::vector<ChunkHash>& hashes,
                                                   std::vector<OfferAnswer>& answers) {
-  if (holders_.CountCompletePeers() > 0) co_return Status();
+  if (coded_ != nullptr || holders_.CountCompletePeers() > 0) co_return Status();
   std::vector<ChunkHash> stored;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (answers[index] == OfferAnswer::kStored) stored.push_back(hashes[index]);
@@ -138,6 +139,7 @@ Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
 Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& hashes,
                                                bool has_no_bytes,
                                                std::vector<OfferAnswer>& answers) {
+  if (coded_ != nullptr) co_await coded_->GetOfferChecker().CheckIndexedChunks(hashes, answers);
   std::vector<ChunkHash> absent;
   std::vector<size_t> absent_indexes;
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -155,7 +157,7 @@ Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& has
       if (checks[index].ok()) answer = OfferAnswer::kStored;
       if (checks[index].code() == ErrorCode::kCorruption) answer = OfferAnswer::kLost;
     }
-  } else if (shard_.copies.IsSparse() && !shard_.IsHolder()) {
+  } else if (coded_ == nullptr && shard_.copies.IsSparse() && !shard_.IsHolder()) {
     const std::vector<bool> is_confirmed =
         co_await shard_.ConfirmHolderCopies(std::move(absent), /*needs_all_holders=*/false,
                                             /*verifies_copies=*/holders_.CountCompletePeers() < 2);
@@ -261,7 +263,8 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
 
 Task<Status> ChunkUploadService::StoreRecords(const Identity& caller,
                                               std::vector<ContainerRecord> records) {
-  while (!records.empty()) {
+  // A coded chunk can need its bytes again although the leader has its own record.
+  for (bool needs_bytes = false; !records.empty(); needs_bytes = coded_ != nullptr) {
     // A chunk that is stored, or part of an older entry, needs only the linearizable check.
     std::vector<ContainerRecord> duplicates;
     std::vector<ChunkHash> duplicate_hashes;
@@ -270,7 +273,8 @@ Task<Status> ChunkUploadService::StoreRecords(const Identity& caller,
       const ChunkHash& hash = record.chunk.descriptor.hash;
       if (const auto proposal = proposals_.find(hash); proposal != proposals_.end()) {
         awaited.push_back(proposal->second);
-      } else if (shard_.index.GetEntry(hash).size == 0 || !shard_.copies.HoldsIndexedChunk(hash)) {
+      } else if (needs_bytes || shard_.index.GetEntry(hash).size == 0 ||
+                 !shard_.copies.HoldsIndexedChunk(hash)) {
         awaited.push_back(AddToProposal(record));
         continue;
       }
@@ -321,6 +325,10 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
 }
 
 Task<Status> ChunkUploadService::CommitBatch(StoreChunksCommand command, BufferList chunk_bytes) {
+  if (coded_ != nullptr) {
+    co_return co_await coded_->GetWriter().CommitBatch(std::move(command), std::move(chunk_bytes),
+                                                       /*is_conversion=*/false);
+  }
   while (shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
     co_await SleepFor(kUnwritablePollInterval);
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "async/semaphore.h"
+#include "chunk_store/coding/coded_shard.h"
 #include "chunk_store/copy_reader.h"
 #include "chunk_store/holder_monitor.h"
 #include "chunk_store/replication_pacer.h"
@@ -19,7 +20,8 @@ namespace hivefs {
 // The leader's handling of Offer and Upload for one shard.
 class ChunkUploadService {
  public:
-  ChunkUploadService(ChunkShardContext& shard, CopyReader& reader);
+  // `coded` is nullptr in a replicated pool.
+  ChunkUploadService(ChunkShardContext& shard, CopyReader& reader, CodedShard* coded);
 
   Task<Result<OfferReply>> HandleOffer(const Identity& caller, OfferRequest request);
   Task<Result<UploadReply>> HandleUpload(const Identity& caller, UploadRequest request);
@@ -54,6 +56,7 @@ class ChunkUploadService {
 
   ChunkShardContext& shard_;
   CopyReader& reader_;
+  CodedShard* const coded_;
   HolderMonitor holders_{shard_};
   UploadClaims claims_;
   ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};

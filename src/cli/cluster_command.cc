@@ -93,6 +93,7 @@ void AddUpCommand(CLI::App& cluster) {
       ->check(CLI::Range(0U, kMaxClusterHostCount));
   command.add_option("--replicas", options.replica_count,
                      "Copies of each chunk (default 3, or the number of nodes if that is less)");
+  AddErasureCodeOption(command, options.erasure_code);
   AddSizeOption(command, "--journal-size", options.journal_bytes,
                 "Size of each host's journal (default 900MiB)");
   command.add_flag("--fault-injection", options.enable_fault_injection,

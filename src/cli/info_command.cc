@@ -47,6 +47,7 @@ JsonValue ConvertReportToJson(const std::string& path, const FileReport& report)
                           {"path", EscapeName(copy.path)},
                           {"offset", copy.offset},
                           {"stored_size", copy.stored_size}});
+      if (copy.fragment) replicas.back()["fragment_index"] = copy.fragment->index;
     }
     extents.push_back({{"file_offset", extent.file_offset},
                        {"length", extent.length},
@@ -79,12 +80,17 @@ std::string FormatReport(const std::string& path, const FileReport& report) {
   for (const Extent& extent : report.extents) {
     const ChunkReport& chunk = report.chunks.at(extent.hash);
     std::string nodes;
-    for (const auto& [node, copy] : chunk.copies) nodes += node + " ";
+    for (const auto& [node, copy] : chunk.copies)
+      nodes += copy.fragment ? fmt::format("{}[{}] ", node, copy.fragment->index) : node + " ";
     rows.push_back({std::to_string(extent.file_offset), std::to_string(extent.length),
                     extent.hash.ToHex().substr(0, kHashDigitCount),
                     std::to_string(chunk.index_entry.reference_count), nodes});
   }
   text += "\n" + FormatTable(rows) + "\nReference counts are as of the last GC epoch.\n";
+  if (std::ranges::any_of(report.chunks, [](const auto& chunk) {
+        return chunk.second.index_entry.layout.has_value();
+      }))
+    text += "NODE[N] has fragment N of the chunk, and any other node a whole copy.\n";
   if (report.has_more_extents) {
     text += fmt::format("More extents follow; continue with --offset {}.\n",
                         report.extents.back().GetEnd());

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/bootstrap.h"
+#include "admin/erasure_code.h"
 #include "admin/pool_directory.h"
 #include "cli/command.h"
 #include "cli/options.h"
@@ -14,6 +15,7 @@ struct InitArguments {
   std::string directory = ".";
   std::vector<std::string> node_specifications;
   std::vector<std::string> data_directories;
+  std::optional<std::string> erasure_code;
   PoolLayout layout;
 };
 
@@ -24,6 +26,7 @@ Status InitializePool(const InitArguments& arguments) {
     const NodeId id{static_cast<uint32_t>(layout.nodes.size() + 1)};
     layout.nodes.push_back(ParseNodeSpecification(specification, id));
   }
+  if (arguments.erasure_code) HIVEFS_TRY(SelectErasureCode(*arguments.erasure_code, layout));
   const ShardMap map = HIVEFS_TRY(CreateInitialShardMap(layout));
   const Config admin = HIVEFS_TRY(CreateAdminCredentials(arguments.directory, map));
   const Config settings = CreateDefaultNodeSettings(arguments.data_directories);
@@ -36,14 +39,14 @@ Status InitializePool(const InitArguments& arguments) {
           ? fmt::format("     Then, once: hivefs bootstrap --config {}\n", admin.path)
           : "";
   fmt::print(
-      "Created pool {:016x}: {} nodes, {} replicas, {} metadata shards, {} chunk shards.\n"
+      "Created pool {:016x}: {} nodes, {}, {} metadata shards, {} chunk shards.\n"
       "Next:\n"
       "  1. Copy the files of {} to /etc/hivefs on node NAME.\n"
       "  2. On every node: systemctl enable --now hivefs-node (or: hivefs node run)\n"
       "{}"
       "  3. For each host: hivefs host add NAME --config {}\n"
       "{} signs every credential: keep it secret, and back it up.\n",
-      map.pool.value, map.nodes.size(), map.replica_count, map.metadata_shards.size(),
+      map.pool.value, map.nodes.size(), DescribeRedundancy(map), map.metadata_shards.size(),
       map.chunk_shards.size(), GetMemberDirectory(admin, "NAME"), bootstrap_step, admin.path,
       admin.authority_path);
   return {};
@@ -63,6 +66,7 @@ void AddInitCommand(CLI::App& program) {
       ->required();
   command.add_option("--replicas", arguments->layout.replica_count, "Copies of each chunk, 1 to 5")
       ->capture_default_str();
+  AddErasureCodeOption(command, arguments->erasure_code);
   AddDataDirectoryOption(command, arguments->data_directories);
   command.add_option("--metadata-shards", arguments->layout.metadata_shard_count,
                      "Fixed for the pool's lifetime (default: 1 per node, or 2 below 6 nodes)");

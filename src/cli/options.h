@@ -19,6 +19,8 @@ namespace hivefs {
 void AddConfigOption(CLI::App& command, std::string& path,
                      const std::string& default_name = "admin.toml");
 void AddDataDirectoryOption(CLI::App& command, std::vector<std::string>& paths);
+// Adds --erasure-code, which excludes the --replicas option of `command`.
+void AddErasureCodeOption(CLI::App& command, std::optional<std::string>& text);
 void AddJsonFlag(CLI::App& command, bool& use_json);
 // These accept what ParseSize and ParseDuration accept.
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name,

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "admin/bootstrap.h"
+#include "admin/erasure_code.h"
 #include "admin/pool_directory.h"
 #include "cluster/daemon_process.h"
 #include "config/machine.h"
@@ -13,6 +14,7 @@
 #include "control/pool_layout.h"
 #include "io/posix_file.h"
 #include "node/node_files.h"
+#include "protocol/chunk_layout.h"
 
 namespace hivefs {
 namespace {
@@ -134,6 +136,7 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
   for (uint32_t index = 0; index < node_count; ++index) {
     layout.nodes.push_back(DescribeNode(shape, index));
   }
+  if (options.erasure_code) HIVEFS_TRY(SelectErasureCode(*options.erasure_code, layout));
   const ShardMap map = HIVEFS_TRY(CreateInitialShardMap(layout));
   const Config admin = HIVEFS_TRY(CreateAdminCredentials(directory, map));
   for (uint32_t index = 0; index < node_count; ++index) {
@@ -172,6 +175,13 @@ Result<ClusterShape> LoadShape(const std::string& directory, const ClusterOption
   const Config config = HIVEFS_TRY(LoadConfig(targets.front().GetConfigPath()));
   const std::string map_path = config.node.value_or(NodeConfig{}).shard_map_path;
   const ShardMap map = HIVEFS_TRY(DecodeShardMapFile(HIVEFS_TRY(ReadFileContents(map_path))));
+  if (options.erasure_code
+          ? HIVEFS_TRY(ParseErasureCode(*options.erasure_code)) != GetErasureCode(map)
+          : options.replica_count && map.erasure_code) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this cluster was created with {}, which cannot change",
+                     DescribeRedundancy(map));
+  }
   if (options.replica_count && options.replica_count != map.replica_count) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "this cluster was created with --replicas {}, which cannot change",

@@ -17,6 +17,7 @@ struct ClusterOptions {
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> host_count;
   std::optional<uint32_t> replica_count;
+  std::optional<std::string> erasure_code;
   std::optional<uint64_t> mean_chunk_size;
   std::optional<uint64_t> journal_bytes;
   std::optional<Duration> write_wait;

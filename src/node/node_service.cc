@@ -38,7 +38,7 @@ NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
       registrations_(ServeLevelRequests(components)) {
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
                 BootstrapRequest, ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
-  registrations_.push_back(ServeAuditRequests(*components.router));
+  registrations_.push_back(ServeAuditRequests(components.environment, *components.router));
   data_loss_reporter_.WatchRestore(components.restore_detector, *components.raft);
 }
 

@@ -118,7 +118,8 @@ struct AuditFindings {
   std::vector<ChunkHash> unreachable_hashes;
   // In the reply for one shard: its audit must continue after this hash.
   std::optional<ChunkHash> last_hash;
-  uint64_t unsettled_chunks = 0;  // With a temporary copy on another voter, which is no problem.
+  // With a temporary copy on another voter, or not yet converted to fragments. That is no problem.
+  uint64_t unsettled_chunks = 0;
 
   void AddChunkProblem(ChunkProblem problem);
   // Also counts a namespace error.

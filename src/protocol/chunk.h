@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "chunking/compression.h"
@@ -22,11 +23,40 @@ struct ChunkDescriptor {
   uint32_t size = 0;  // Uncompressed.
 };
 
+// Identifies the stored bytes of a whole chunk. One hash has several encodings, because hosts and
+// releases compress differently, and only fragments of the same encoding can be joined.
+struct ChunkEncoding {
+  Compression compression{};
+  uint32_t stored_size = 0;
+  uint32_t checksum = 0;  // CRC32C.
+
+  bool operator==(const ChunkEncoding&) const = default;
+};
+
+// One part of an erasure-coded chunk: docs/formats/fragments.md.
+struct FragmentId {
+  ChunkEncoding encoding;
+  uint8_t data_count = 0;
+  uint8_t index = 0;  // Parity from `data_count` on.
+
+  bool operator==(const FragmentId&) const = default;
+};
+
 // A chunk in the form in which it is sent and stored.
 struct EncodedChunk {
   ChunkDescriptor descriptor;
   Compression compression{};
   Buffer bytes;
+  Extension<FragmentId> fragment;  // If set, `bytes` are only this fragment.
+};
+
+// Assigns the records of a chunk to the positions of its erasure-coded shard.
+struct ChunkLayout {
+  // A bit for each position with a whole copy. If 0, each position has a fragment of `encoding`.
+  uint32_t copy_positions = 0;
+  ChunkEncoding encoding;
+
+  bool operator==(const ChunkLayout&) const = default;
 };
 
 enum class OfferAnswer : uint8_t {
@@ -104,6 +134,9 @@ struct ReadChunksRequest {
 
   std::vector<ChunkHash> hashes;
   bool verifies_hashes = false;  // Bypasses the cache, and checks hashes as well as checksums.
+  // For an erasure-coded shard. The caller asks the positions of SelectReadPositions, of which only
+  // the first with a whole copy sends it.
+  Extension<uint32_t> avoided_positions;
 };
 
 struct ChunkIndexEntry {
@@ -112,6 +145,7 @@ struct ChunkIndexEntry {
   uint64_t condemned_epoch = 0;  // 0 if not condemned.
   // The chunk's batch in the queue of new chunks. 0 after its first delta or sweep.
   uint64_t upload_batch = 0;
+  Extension<ChunkLayout> layout;  // Of a stored chunk in an erasure-coded shard.
 };
 
 struct LookupChunksReply {

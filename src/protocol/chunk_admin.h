@@ -47,6 +47,8 @@ struct ChunkShardStatistics {
   uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
   LossScanResult loss_scan;
   bool is_recounting = false;  // The reference counts are incomplete, whatever swept_epoch is.
+  // In an erasure-coded shard: the chunks that are stored as whole copies until their conversion.
+  Extension<uint64_t> unconverted_count;
 };
 
 // To the leader.
@@ -153,6 +155,7 @@ struct ChunkCopy {
   std::string path;  // Of the container, on the replica's node.
   uint64_t offset = 0;
   uint32_t stored_size = 0;
+  Extension<FragmentId> fragment;
 };
 
 struct LocateChunksReply {
@@ -192,6 +195,7 @@ struct ListChunkIndexRequest {
 struct ReplicaRecord {
   ChunkHash hash;
   bool is_corrupt = false;
+  Extension<FragmentId> fragment;
 };
 
 struct ListReplicaRecordsReply {

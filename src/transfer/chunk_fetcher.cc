@@ -7,6 +7,8 @@
 #include "async/notifier.h"
 #include "async/wait.h"
 #include "protocol/chunk_admin.h"
+#include "protocol/chunk_layout.h"
+#include "protocol/chunk_records.h"
 #include "rpc/fan_out.h"
 #include "transfer/chunk_verification.h"
 #include "transfer/shard_groups.h"
@@ -27,6 +29,10 @@ constexpr Duration kLookupTimeout = 1s;
 // Enough for three rounds that each wait for a silent node.
 constexpr Duration kCheckReadTimeout = 8s;
 constexpr Duration kMaxReadRetryInterval = 500ms;
+// After this time, which doubles, a coded read asks again without waiting for the stalled members.
+constexpr Duration kFirstMemberRoundTimeout = 1s;
+
+static_assert(kMaxReadGroupChunkCount <= kMaxGatheredChunkCount);
 
 }  // namespace
 
@@ -34,16 +40,20 @@ constexpr Duration kMaxReadRetryInterval = 500ms;
 class ChunkFetcher::GroupRead {
  public:
   GroupRead(ChunkFetcher& fetcher, ChunkShardGroup group,
-            std::vector<Result<FetchedChunk>>& results)
+            std::vector<Result<FetchedChunk>>& results, const RequiredFragments* fragments)
       : fetcher_(fetcher),
         shard_(group.shard),
         pending_(std::move(group.chunks)),
-        results_(results) {}
+        results_(results),
+        records_(fragments) {}
 
   // For a repair, whose result only postpones the chunk, so it need not wait for a lost node.
   Task<> RunOnce() {
     skips_lost_nodes_ = true;
-    const bool have_all_answered = co_await AskReplicas();
+    bool have_all_answered = co_await AskReplicas();
+    // The first round of a coded read is not exhaustive, and any round may leave requests running.
+    while (!pending_.empty() && (round_count_ == 1 || member_requests_.size() > 0))
+      have_all_answered = co_await AskReplicas();
     if (have_all_answered && !has_io_errors_) FailAsDamaged();
   }
 
@@ -110,6 +120,10 @@ class ChunkFetcher::GroupRead {
 
   // Returns true if every replica has answered or is skipped, and none knows of a newer shard map.
   Task<bool> AskReplicas() {
+    return fetcher_.router_.GetShardMap()->erasure_code ? AskMembers() : AskCopyHolders();
+  }
+
+  Task<bool> AskCopyHolders() {
     const uint64_t map_version = fetcher_.router_.GetShardMap()->version;
     const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
     answer_count_ = 0;
@@ -137,9 +151,13 @@ class ChunkFetcher::GroupRead {
 
   Task<> AskReplica(NodeInfo node) {
     const Status status = co_await ReadFromNode(node);
+    co_await EndRequest(node, status, /*is_exhaustive=*/true);
+  }
+
+  Task<> EndRequest(const NodeInfo& node, Status status, bool is_exhaustive) {
     // A silent node may have the only intact copy. Only an operator can declare that it is gone.
     const bool is_skipped = node.is_lost && (node.accepts_data_loss || skips_lost_nodes_);
-    if (status.ok() || is_skipped) ++answer_count_;
+    if (is_exhaustive && (status.ok() || is_skipped)) ++answer_count_;
     if (!status.ok()) fetcher_.DemoteNode(node.id);
     ShardRouter& router = fetcher_.router_;
     // kNotLeader means that the replica has moved, or is not open yet.
@@ -152,14 +170,100 @@ class ChunkFetcher::GroupRead {
     request_ended_.NotifyAll();
   }
 
-  Task<Result<ReadChunksReply>> CallNode(const NodeInfo& node, const ReadChunksRequest& request) {
+  // AskReplicas for an erasure-coded shard. The first round asks the fewest members that can have
+  // the chunks, and the others only after a failure or a delay. Each later round gathers all
+  // records from all replicas.
+  Task<bool> AskMembers() {
+    const std::shared_ptr<const ShardMap> map = fetcher_.router_.GetShardMap();
+    const bool is_first_round = ++round_count_ == 1;
+    const ShardInfo* shard = map->FindShard(shard_);
+    if (shard == nullptr) co_return false;
+    const auto wait_for_requests = [this](bool ends_at_hedge) -> Task<> {
+      while (!pending_.empty() && member_requests_.size() > 0 && !(ends_at_hedge && is_hedge_due_))
+        co_await request_ended_.Wait();
+    };
+    answer_count_ = 0;
+    if (is_first_round) {
+      for (auto& [node, request] : PlanFirstRound(*map, *shard))
+        member_requests_.Spawn(ReadFromMember(*map->FindNode(node), std::move(request)));
+      co_await wait_for_requests(/*ends_at_hedge=*/true);
+    }
+    if (!pending_.empty()) {
+      for (const NodeId node : shard->ListReplicaNodes()) {
+        if (!start_times_.contains(node))
+          member_requests_.Spawn(GatherFromMember(*map->FindNode(node)));
+      }
+      co_await AwaitFor(round_timeout_, wait_for_requests(/*ends_at_hedge=*/false));
+    }
+    if (pending_.empty()) member_requests_.CancelAll();
+    if (member_requests_.size() == 0) member_hedge_permit_.reset();
+    if (member_requests_.size() > 0) round_timeout_ = std::min<Duration>(2 * round_timeout_, 1min);
+    co_return answer_count_ == shard->nodes.size() + shard->leaving_nodes.size() &&
+        newest_map_version_ <= map->version && !IsShardSplit();
+  }
+
+  std::map<NodeId, ReadChunksRequest> PlanFirstRound(const ShardMap& map, const ShardInfo& shard) {
+    const auto get_penalty = [&](NodeId node) {
+      if (node == fetcher_.local_node_) return 4;
+      return (IsMarkedNode(*map.FindNode(node)) ? 2 : 0) + (fetcher_.IsDemoted(node) ? 1 : 0);
+    };
+    // The source of a move has the very fragments that its target needs.
+    if (records_.RequiresFragments() && shard.leaving_nodes.size() == 1 && !shard.substitute_node &&
+        get_penalty(shard.leaving_nodes.front()) == 0) {
+      return {{shard.leaving_nodes.front(), {.hashes = GetPendingHashes()}}};
+    }
+    return PlanRecordReads(GetErasureCode(map), shard, GetPendingHashes(), get_penalty);
+  }
+
+  Task<> ReadFromMember(NodeInfo node, ReadChunksRequest request) {
+    TaskScope hedge_timer;
+    hedge_timer.Spawn([&]() -> Task<> {
+      co_await WaitForHedge(node.id, member_hedge_permit_);
+      is_hedge_due_ = true;
+      request_ended_.NotifyAll();
+    });
+    Result<ReadChunksReply> reply = co_await CallNode(node, request);
+    hedge_timer.CancelAll();
+    if (reply.ok()) co_await AcceptRecords(node, std::move(reply->chunks));
+    is_hedge_due_ |= !reply.ok();
+    co_await EndRequest(node, reply.status(), /*is_exhaustive=*/false);
+  }
+
+  Task<> GatherFromMember(NodeInfo node) {
+    const uint64_t round = round_count_;
+    GatherRecordsRequest request{GetPendingHashes()};
+    std::erase_if(request.hashes, [&](const ChunkHash& hash) {
+      return round == 1 && records_.HasRecordFrom(hash, node.id);
+    });
+    if (request.hashes.empty()) co_return;
+    Result<ReadChunksReply> reply = co_await CallNode(node, request);
+    if (reply.ok()) co_await AcceptRecords(node, std::move(reply->chunks));
+    co_await EndRequest(node, reply.status(), round > 1 && round == round_count_);
+  }
+
+  Task<> AcceptRecords(const NodeInfo& node, std::vector<EncodedChunk> records) {
+    std::erase_if(records, [this](const EncodedChunk& record) {
+      return record.bytes.empty() || FindPendingChunk(record.descriptor.hash) == pending_.end();
+    });
+    DecodingJob job = records_.AddRecords(node.id, std::move(records));
+    if (job.chunks.empty()) co_return;
+    const uint64_t byte_count = job.byte_count;
+    auto decode_chunks = [code = GetErasureCode(*fetcher_.router_.GetShardMap()),
+                          job = std::move(job)] { return job.DecodeChunks(code); };
+    const std::vector<FetchedChunk> chunks =
+        co_await fetcher_.environment_.RunOnWorkerIfLarge(byte_count, std::move(decode_chunks));
+    for (const FetchedChunk& chunk : chunks) SetResult(chunk.encoded.descriptor.hash, chunk);
+  }
+
+  template <typename Request>
+  Task<Result<ReadChunksReply>> CallNode(const NodeInfo& node, const Request& request) {
     const TimePoint start_time = start_times_[node.id] = GetTime();
     fetcher_.requested_chunk_count_ += request.hashes.size();
     const absl::Cleanup end_request = [&] {
       start_times_.erase(node.id);
       fetcher_.requested_chunk_count_ -= request.hashes.size();
     };
-    Method method = ReadChunksRequest::kMethod;
+    Method method = Request::kMethod;
     if (fetcher_.requested_chunk_count_ > kMaxControlChunkCount) method.min_bulk_bytes = 0;
     const Buffer bytes = HIVEFS_CO_TRY(co_await fetcher_.router_.GetEndpoint().CallRaw(
         node.address, shard_, method, EncodeToBuffers(request)));
@@ -168,6 +272,8 @@ class ChunkFetcher::GroupRead {
     fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
     TimePoint& answered_start_time = fetcher_.answered_start_times_[node.id];
     answered_start_time = std::max(answered_start_time, start_time);
+    newest_map_version_ = std::max(newest_map_version_, reply.map_version);
+    has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;
     co_return reply;
   }
 
@@ -175,8 +281,6 @@ class ChunkFetcher::GroupRead {
     ReadChunksRequest request{.hashes = GetPendingHashes()};
     while (!request.hashes.empty()) {
       ReadChunksReply reply = HIVEFS_CO_TRY(co_await CallNode(node, request));
-      newest_map_version_ = std::max(newest_map_version_, reply.map_version);
-      has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;
       const auto count = std::ssize(reply.chunks);
       if (count == 0 || count > std::ssize(request.hashes)) {
         co_return MakeError(ErrorCode::kCorruption, "node {} returned {} chunks for {} hashes",
@@ -230,9 +334,13 @@ class ChunkFetcher::GroupRead {
     }
   }
 
-  void SetResult(const ChunkHash& hash, const Result<FetchedChunk>& result) {
-    const auto chunk = std::ranges::find_if(
+  std::vector<GroupedChunk>::iterator FindPendingChunk(const ChunkHash& hash) {
+    return std::ranges::find_if(
         pending_, [&](const GroupedChunk& pending) { return pending.descriptor.hash == hash; });
+  }
+
+  void SetResult(const ChunkHash& hash, const Result<FetchedChunk>& result) {
+    const auto chunk = FindPendingChunk(hash);
     if (chunk == pending_.end()) return;
     for (const size_t index : chunk->indexes) results_[index] = result;
     pending_.erase(chunk);
@@ -255,6 +363,14 @@ class ChunkFetcher::GroupRead {
   bool has_io_errors_ = false;
   bool skips_lost_nodes_ = false;
   Notifier request_ended_;
+
+  // Only for an erasure-coded shard.
+  RecordCollector records_;
+  uint64_t round_count_ = 0;
+  Duration round_timeout_ = kFirstMemberRoundTimeout;
+  bool is_hedge_due_ = false;
+  std::optional<Semaphore::Permit> member_hedge_permit_;
+  TaskScope member_requests_;
 };
 
 Task<std::vector<Result<Buffer>>> ChunkFetcher::ReadChunks(std::vector<ChunkHash> hashes,
@@ -272,10 +388,11 @@ Task<Result<Buffer>> ChunkFetcher::ReadChunk(ChunkHash hash, TimePoint deadline)
 }
 
 Task<std::vector<Result<EncodedChunk>>> ChunkFetcher::ReadEncodedChunks(
-    std::vector<ChunkHash> hashes, TimePoint deadline) {
+    std::vector<ChunkHash> hashes, TimePoint deadline, const RequiredFragments* fragments) {
   std::vector<Result<EncodedChunk>> results;
   results.reserve(hashes.size());
-  for (Result<FetchedChunk>& chunk : co_await FetchChunks(std::move(hashes), false, deadline)) {
+  for (Result<FetchedChunk>& chunk :
+       co_await FetchChunks(std::move(hashes), false, deadline, fragments)) {
     results.push_back(chunk.ok() ? Result<EncodedChunk>(std::move(chunk->encoded))
                                  : chunk.status());
   }
@@ -285,6 +402,7 @@ Task<std::vector<Result<EncodedChunk>>> ChunkFetcher::ReadEncodedChunks(
 Task<std::vector<Status>> ChunkFetcher::CheckCopies(ShardId shard, std::vector<ChunkHash> hashes) {
   std::vector<Status> results(hashes.size(), Status(ErrorCode::kTimeout, "not examined in time"));
   for (const NodeInfo& node : RankReplicas(shard)) {
+    if (router_.GetShardMap()->erasure_code) break;  // One located fragment proves nothing.
     const std::optional<Result<LocateChunksReply>> reply = co_await AwaitFor(
         kLookupTimeout,
         router_.GetEndpoint().Call(node.address, shard, LocateChunksRequest{hashes}));
@@ -318,8 +436,14 @@ void ChunkFetcher::DemoteNode(NodeId node) {
   demotion_deadlines_[node] = GetTime() + kDemotionDuration;
 }
 
-Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
-    std::vector<ChunkHash> hashes, bool retries, TimePoint deadline) {
+bool ChunkFetcher::IsDemoted(NodeId node) const {
+  const auto demotion = demotion_deadlines_.find(node);
+  return demotion != demotion_deadlines_.end() && GetTime() < demotion->second;
+}
+
+Task<std::vector<Result<FetchedChunk>>> ChunkFetcher::FetchChunks(
+    std::vector<ChunkHash> hashes, bool retries, TimePoint deadline,
+    const RequiredFragments* fragments) {
   std::vector<ChunkDescriptor> chunks;
   chunks.reserve(hashes.size());
   for (const ChunkHash& hash : hashes) chunks.push_back({.hash = hash});
@@ -332,14 +456,15 @@ Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
   TaskScope tasks;
   start_reads = [&](std::vector<ChunkShardGroup> groups) {
     for (ChunkShardGroup& group : groups) {
-      tasks.Spawn([&, &read = reads.emplace_back(*this, std::move(group), results)]() -> Task<> {
-        Task<> task = retries ? read.RunWithRetries() : read.RunOnce();
-        co_await task;
-        if (std::vector<GroupedChunk> pending = read.TakePendingChunks();
-            retries && !pending.empty())
-          start_reads(RegroupChunks(*router_.GetShardMap(), std::move(pending)));
-        read_ended.NotifyAll();
-      });
+      tasks.Spawn(
+          [&, &read = reads.emplace_back(*this, std::move(group), results, fragments)]() -> Task<> {
+            Task<> task = retries ? read.RunWithRetries() : read.RunOnce();
+            co_await task;
+            if (std::vector<GroupedChunk> pending = read.TakePendingChunks();
+                retries && !pending.empty())
+              start_reads(RegroupChunks(*router_.GetShardMap(), std::move(pending)));
+            read_ended.NotifyAll();
+          });
     }
   };
   start_reads(GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount));
@@ -374,13 +499,11 @@ std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
   for (const NodeId id : ids) {
     const NodeInfo* node = map->FindNode(id);
     if (node == nullptr || id == local_node_) continue;
-    if (node->is_slow || node->is_lost || node->is_stopping) {
+    if (IsMarkedNode(*node)) {
       marked_nodes.push_back(*node);
       continue;
     }
-    const auto demotion = demotion_deadlines_.find(id);
-    const bool is_demoted = demotion != demotion_deadlines_.end() && GetTime() < demotion->second;
-    (is_demoted ? demoted_nodes : nodes).push_back(*node);
+    (IsDemoted(id) ? demoted_nodes : nodes).push_back(*node);
   }
   nodes.insert(nodes.end(), demoted_nodes.begin(), demoted_nodes.end());
   nodes.insert(nodes.end(), marked_nodes.begin(), marked_nodes.end());

@@ -7,12 +7,15 @@
 #include "io/environment.h"
 #include "protocol/chunk.h"
 #include "rpc/shard_router.h"
+#include "transfer/coding/record_collector.h"
 
 namespace hivefs {
 
 // Reads chunks from any replica and verifies their hashes on worker threads. Each shard has a
 // preferred replica; a slow or failed request is hedged on the next one. It has no cache. It
 // belongs to one loop; calls may run concurrently, and the caller bounds their total size.
+// In an erasure-coded pool it asks the members that have the data fragments, and replaces a slow or
+// failed one by those with the parity.
 //
 // The errors of a chunk:
 //   kNotFound     The leader confirms that it is not in the index: fetch the file map again.
@@ -22,7 +25,7 @@ namespace hivefs {
 //                 deadline is extended while a reply is queued on a working link.
 class ChunkFetcher {
  public:
-  // `local_node` is never asked; a node sets it to repair its own replicas.
+  // A node sets `local_node` to repair its own replicas. It is asked only for a missing fragment.
   ChunkFetcher(Environment& environment, ShardRouter& router, NodeId local_node = {})
       : environment_(environment), router_(router), local_node_(local_node) {}
 
@@ -33,25 +36,24 @@ class ChunkFetcher {
   Task<Result<Buffer>> ReadChunk(ChunkHash hash, TimePoint deadline = kNoDeadline);
   // For repair: returns the stored form, asks each replica once and does not consult the index. So
   // kCorruption includes deleted chunks and those of any lost node, and kTimeout, also for an I/O
-  // error, may come early.
-  Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
-                                                            TimePoint deadline);
+  // error, may come early. For each hash in `fragments` it returns that fragment.
+  Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(
+      std::vector<ChunkHash> hashes, TimePoint deadline,
+      const RequiredFragments* fragments = nullptr);
   // Returns for each of `hashes`, all of `shard`, the status that a read would have, as far as the
   // replicas know of damage. It transfers no bytes of a chunk that some replica has located.
   Task<std::vector<Status>> CheckCopies(ShardId shard, std::vector<ChunkHash> hashes);
 
  private:
   class GroupRead;
-  struct FetchedChunk {
-    EncodedChunk encoded;
-    Buffer bytes;
-  };
 
   Task<std::vector<Result<FetchedChunk>>> FetchChunks(std::vector<ChunkHash> hashes, bool retries,
-                                                      TimePoint deadline);
+                                                      TimePoint deadline,
+                                                      const RequiredFragments* fragments = nullptr);
   // The replicas of `shard`, in the order in which to ask them.
   std::vector<NodeInfo> RankReplicas(ShardId shard) const;
   void DemoteNode(NodeId node);
+  bool IsDemoted(NodeId node) const;
 
   Environment& environment_;
   ShardRouter& router_;

@@ -57,14 +57,17 @@ def test_power_cuts_lose_nothing_that_was_confirmed(start_audit, pytestconfig):
     assert_promises_hold(audit)
 
 
-def test_promises_hold_under_all_faults(start_audit, pytestconfig):
-    audit, schedule = start_audit()
+def run_all_faults(audit, schedule, seconds):
     schedule.run_round()
-    while audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds"):
+    while audit.get_elapsed_seconds() < seconds:
         schedule.run_long_outage()
         schedule.run_quorum_loss()
         schedule.run_round()
     assert_promises_hold(audit, "visibility")
+
+
+def test_promises_hold_under_all_faults(start_audit, pytestconfig):
+    run_all_faults(*start_audit(), pytestconfig.getoption("fault_seconds"))
 
 
 def test_promises_hold_under_journal_faults(start_audit, pytestconfig):
@@ -79,3 +82,9 @@ def test_promises_hold_in_a_full_pool(start_audit, pytestconfig):
     while audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds"):
         schedule.run_full_pool()
     assert_promises_hold(audit, "full pool")
+
+
+def test_promises_hold_in_an_erasure_coded_pool(start_audit, pytestconfig):
+    options = {"erasure_code": "4+2", "experimental": True, "replicas": None}
+    audit, schedule = start_audit(nodes=7, racks=None, **options)
+    run_all_faults(audit, schedule, pytestconfig.getoption("fault_seconds"))

@@ -62,6 +62,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, SimulatedClusterOptions
                     .metadata_shard_count = options_.metadata_shard_count,
                     .chunk_shard_count = options_.chunk_shard_count,
                     .levels = options_.levels};
+  layout.erasure_code = options_.erasure_code;
   for (uint32_t index = 0; index < options_.node_count; ++index) {
     NodeInfo& node = layout.nodes.emplace_back(DescribeNode(index));
     if (options_.rack_count != 0) node.rack = fmt::format("rack-{}", index % options_.rack_count);

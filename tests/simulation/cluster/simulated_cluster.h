@@ -73,6 +73,7 @@ struct SimulatedClusterOptions {
   uint32_t rack_count = 0;  // Of the first nodes. With 0, each has its own rack.
   uint32_t host_count = 2;
   uint32_t replica_count = 3;
+  std::optional<ErasureCode> erasure_code;
   uint32_t metadata_shard_count = 2;
   uint32_t chunk_shard_count = 2;
   size_t node_loop_count = 1;

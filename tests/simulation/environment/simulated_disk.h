@@ -27,6 +27,8 @@ struct SimulatedDiskOptions {
   std::function<bool(const std::string& path, uint64_t offset, size_t length)> is_unreadable;
   // Called as a scan of a key-value store starts. If true, it ends after one row, with no error.
   std::function<bool(std::string_view begin)> is_scan_short;
+  // Returns how much longer a sync of `path` takes.
+  std::function<Duration(const std::string& path)> get_sync_stall;
 };
 
 struct SimulatedDiskCounts {

@@ -80,7 +80,13 @@ class SimulatedDisk::FileHandle final : public File {
   }
 
   Future<Status> StartSync(uint64_t begin_version, uint64_t end_version) const {
-    return disk_.StartOperation(disk_.options_.sync_latency, [=, *this]() -> Status {
+    LatencyModel latency = disk_.options_.sync_latency;
+    if (disk_.options_.get_sync_stall) {
+      const Duration stall = disk_.options_.get_sync_stall(path_);
+      latency.minimum += stall;
+      latency.maximum += stall;
+    }
+    return disk_.StartOperation(latency, [=, *this]() -> Status {
       HIVEFS_TRY(InjectError(SimulatedFileOperation::kSync));
       image_->SyncVersionRange(begin_version, end_version);
       ++disk_.counts_.sync_count;

@@ -268,7 +268,8 @@ Task<> FaultSchedule::ChangeMembership() {
       context_.CheckError(map.status(), "node_remove");
       context_.CheckError(co_await WaitForNodeRemoval(router, node.id, LogStep), "node_drain");
     }
-  } else if (cluster_.nodes().size() < kMaxSimulatedNodeCount) {
+  } else if (cluster_.nodes().size() <
+             kMaxSimulatedNodeCount + (cluster_.options().erasure_code ? 4 : 0)) {
     const NodeInfo node = SimulatedCluster::DescribeNode(cluster_.nodes().size());
     RecordFault("node_addition", node.name);
     const Result<ShardMap> map = co_await router.Call(kControlShard, AddNodeRequest{node});

@@ -26,7 +26,7 @@ struct RunnerOptions {
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 20;
-  std::optional<SeedKind> kind;
+  SeedOptions seed;
   bool check_determinism = false;
   bool print_counters = false;
 };
@@ -80,9 +80,9 @@ class SeedRunner {
     for (uint64_t seed = child.first_seed; seed < child.end_seed; ++seed) {
       const itimerval cpu_timeout{.it_value = {.tv_sec = kCpuSecondsPerSeed}};
       setitimer(ITIMER_VIRTUAL, &cpu_timeout, nullptr);
-      SeedOutcome& outcome = outcomes.emplace_back(RunSeed(seed, options_.kind));
+      SeedOutcome& outcome = outcomes.emplace_back(RunSeed(seed, options_.seed));
       if (options_.check_determinism &&
-          RunSeed(seed, options_.kind).trace_hash != outcome.trace_hash) {
+          RunSeed(seed, options_.seed).trace_hash != outcome.trace_hash) {
         outcome.violation = "determinism: two runs of the seed differ";
       }
       const std::string bytes = EncodeToString(outcomes);
@@ -145,9 +145,11 @@ int main(int argument_count, char** arguments) {
       {"full-pool", hivefs::SeedKind::kFullPool}};
   program
       .add_option_function<std::string>(
-          "--kind", [&](const std::string& name) { options.kind = kinds.at(name); },
+          "--kind", [&](const std::string& name) { options.seed.kind = kinds.at(name); },
           "Give all seeds this kind of workload")
       ->check(CLI::IsMember(kinds));
+  program.add_flag("--erasure-coded", options.seed.is_erasure_coded,
+                   "Give all pools an erasure code");
   program.add_flag("--check-determinism", options.check_determinism, "Run each seed twice");
   program.add_flag("--counters", options.print_counters, "Print how often each event occurred");
   CLI11_PARSE(program, argument_count, arguments);

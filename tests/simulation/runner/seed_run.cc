@@ -6,6 +6,7 @@
 #include "admin/pool_status.h"
 #include "admin/upgrade.h"
 #include "audit/pool_audit.h"
+#include "protocol/chunk_layout.h"
 #include "simulation/runner/fault_schedule.h"
 #include "simulation/runner/rare_branch_counter.h"
 #include "simulation/workloads/kernel/kernel_workloads.h"
@@ -21,7 +22,23 @@ SeedKind GenerateSeedKind(SeededRandom& random) {
   return random.GenerateBool(0.7) ? SeedKind::kJournalFaults : SeedKind::kFullPool;
 }
 
-SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind kind) {
+void GenerateErasureCode(SeededRandom& random, SimulatedClusterOptions& options) {
+  const auto code = random.PickValue<ErasureCode>({{2, 1}, {3, 2}, {4, 2}, {4, 2}, {4, 2}, {6, 2}});
+  options.erasure_code = code;
+  options.replica_count = GetCopyCount(code);
+  options.node_count = code.GetFragmentCount() + random.PickValue({0, 0, 1, 2});
+  options.rack_count =
+      random.PickValue({0U, 1 + ((code.GetFragmentCount() - 1) / code.parity_count)});
+  options.levels = kNewestLevels;
+  if (options.chunking.max_size < kMinCodedChunkSize) {
+    options.chunking = {
+        .min_size = kKiB, .mean_size = 2 * kKiB, .max_size = 8 * kKiB, .min_hole_size = 512};
+  }
+  spdlog::info("erasure code {}", FormatErasureCode(code));
+}
+
+SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind kind,
+                                               bool is_erasure_coded) {
   SimulatedClusterOptions options;
   if (kind == SeedKind::kFullPool) options.node.capacity_bytes = 3 * kMiB;
   options.node_count = random.PickValue({1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7});
@@ -47,6 +64,7 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
   options.host.write_wait = random.PickValue<Duration>({200ms, 3s, 30s});
   options.host.memory_bytes = random.PickValue({16 * kMiB, 384 * kMiB});
   if (random.GenerateBool(0.25)) options.levels = {};
+  if (is_erasure_coded) GenerateErasureCode(random, options);
   spdlog::info("{} nodes, {} replicas, {} hosts, {} metadata and {} chunk shards, chunk size {}",
                options.node_count, options.replica_count, options.host_count,
                options.metadata_shard_count, options.chunk_shard_count, options.chunking.mean_size);
@@ -55,8 +73,10 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
 
 class SeedRun {
  public:
-  SeedRun(uint64_t seed, std::optional<SeedKind> kind)
-      : simulator_(seed, {.role = Role::kAdmin}), kind_(kind.value_or(GenerateSeedKind(random_))) {}
+  SeedRun(uint64_t seed, SeedOptions options)
+      : simulator_(seed, {.role = Role::kAdmin}),
+        kind_(options.kind.value_or(GenerateSeedKind(random_))),
+        is_erasure_coded_(options.is_erasure_coded) {}
   // The applications on the hosts refer to the workloads.
   ~SeedRun() {
     for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
@@ -309,11 +329,12 @@ class SeedRun {
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
   const SeedKind kind_;
+  const bool is_erasure_coded_;
   const bool has_kernels_ = kind_ == SeedKind::kKernel;
   const bool is_fault_free_ = has_kernels_ && random_.GenerateBool(0.4);
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};
-  SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_)};
+  SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_, is_erasure_coded_)};
   WorkloadContext context_{simulator_, cluster_, event_counts_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   FaultSchedule faults_{context_};
@@ -325,8 +346,6 @@ class SeedRun {
 
 }  // namespace
 
-SeedOutcome RunSeed(uint64_t seed, std::optional<SeedKind> kind) {
-  return SeedRun(seed, kind).Run();
-}
+SeedOutcome RunSeed(uint64_t seed, SeedOptions options) { return SeedRun(seed, options).Run(); }
 
 }  // namespace hivefs

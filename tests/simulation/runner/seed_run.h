@@ -16,8 +16,12 @@ struct SeedOutcome {
   EventCounts event_counts;
 };
 
+struct SeedOptions {
+  std::optional<SeedKind> kind;   // If it is absent, the seed selects one.
+  bool is_erasure_coded = false;  // The seed selects the code.
+};
+
 // Derives a cluster, workloads and faults from `seed`, runs them, and checks the final state.
-// Without `kind`, the seed selects one.
-SeedOutcome RunSeed(uint64_t seed, std::optional<SeedKind> kind);
+SeedOutcome RunSeed(uint64_t seed, SeedOptions options);
 
 }  // namespace hivefs

@@ -21,6 +21,7 @@ void ChunkPoolTest::StartPool(const ChunkPoolOptions& options) {
                     .replica_count = options.replica_count,
                     .metadata_shard_count = 2,
                     .chunk_shard_count = options.chunk_shard_count};
+  layout.erasure_code = options.erasure_code;
   for (uint32_t index = 0; index < options.node_count; ++index) {
     const std::string name = fmt::format("node-{}", index);
     layout.nodes.push_back({.id = {index + 1}, .name = name, .address = name + ":7400"});
@@ -199,6 +200,27 @@ void ChunkPoolTest::FlipBitOfCopy(size_t index, const EncodedChunk& chunk) {
   nodes_[index]->disk().FlipBit(copy.path, copy.offset + random_.GenerateBelow(copy.stored_size));
 }
 
+std::map<ChunkHash, ReplicaRecord> ChunkPoolTest::ListNodeRecords(size_t index) {
+  std::map<ChunkHash, ReplicaRecord> records;
+  uint64_t held_count = 0;
+  for (const ChunkShardStatistics& shard : GetNodeStatistics(index).shards) {
+    EXPECT_EQ(shard.repair_count, 0);
+    held_count += shard.held_count;
+    ListReplicaRecordsRequest request{.max_count = 100, .is_deep = true};
+    for (bool is_end = false; !is_end;) {
+      const ListReplicaRecordsReply reply = TakeValue(CallNode(index, shard.shard, request));
+      is_end = reply.is_end;
+      for (const ReplicaRecord& record : reply.records) {
+        EXPECT_FALSE(record.is_corrupt);
+        records[record.hash] = record;
+        request.after_hash = record.hash;
+      }
+    }
+  }
+  EXPECT_EQ(held_count, records.size());
+  return records;
+}
+
 void ChunkPoolTest::ExpectExactReplicas(const TestChunks& chunks) {
   SettleNodes();
   router_->UpdateShardMap(TakeValue(CallNode(0, {}, GetShardMapRequest{})));
@@ -211,22 +233,8 @@ void ChunkPoolTest::ExpectExactReplicas(const TestChunks& chunks) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     SCOPED_TRACE(map_.nodes[index].name);
     std::set<ChunkHash> actual;
-    uint64_t held_count = 0;
-    for (const ChunkShardStatistics& shard : GetNodeStatistics(index).shards) {
-      EXPECT_EQ(shard.repair_count, 0);
-      held_count += shard.held_count;
-      ListReplicaRecordsRequest request{.max_count = 100, .is_deep = true};
-      for (bool is_end = false; !is_end;) {
-        const ListReplicaRecordsReply reply = TakeValue(CallNode(index, shard.shard, request));
-        is_end = reply.is_end;
-        for (const ReplicaRecord& record : reply.records) {
-          EXPECT_FALSE(record.is_corrupt);
-          actual.insert(record.hash);
-          request.after_hash = record.hash;
-        }
-      }
-    }
-    EXPECT_EQ(held_count, expected[map_.nodes[index].id].size());
+    for (const auto& [hash, record] : ListNodeRecords(index)) actual.insert(hash);
+    EXPECT_EQ(actual.size(), expected[map_.nodes[index].id].size());
     EXPECT_TRUE(actual == expected[map_.nodes[index].id]);
   }
   ExpectReadable(chunks);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "node/node.h"
@@ -19,6 +20,7 @@ struct ChunkPoolOptions {
   uint64_t capacity_bytes = 0;
   uint64_t memory_bytes = 64 * kMiB;
   Duration dead_node_timeout = 1h;
+  std::optional<ErasureCode> erasure_code;
 };
 
 using TestChunks = std::vector<EncodedChunk>;
@@ -63,6 +65,8 @@ class ChunkPoolTest : public SimulationTest {
   void DamageCopy(size_t index, const EncodedChunk& chunk);
   // Like DamageCopy, but no time passes in which the scrub could repair another copy.
   void FlipBitOfCopy(size_t index, const EncodedChunk& chunk);
+  // Expects that all are intact, and that the node has no repair queued.
+  std::map<ChunkHash, ReplicaRecord> ListNodeRecords(size_t index);
   // Settles the nodes. Then the holders, and only they, must have one intact copy of each of
   // `chunks`, and no other chunk.
   void ExpectExactReplicas(const TestChunks& chunks);

@@ -139,7 +139,7 @@ TEST_F(ContainerTest, RecoveryStagesNoTornRecord) {
 TEST_F(ContainerTest, RefusesANewerFormat) {
   const ContainerId id = AppendBytes("chunk").container;
   std::string header = environment_.disk().ReadFile(table_.GetPath(id)).substr(0, 40);
-  header[4] = 2;
+  header[4] = 3;
   const uint32_t checksum = ComputeCrc32c(std::string_view(header).substr(0, 36));
   std::memcpy(&header[36], &checksum, sizeof(checksum));
   environment_.disk().WriteFile(table_.GetPath(id), header);
