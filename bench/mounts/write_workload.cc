@@ -21,8 +21,23 @@ struct FileTimeline {
   double read_start = 0;
   double verified = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileTimeline, start, written, synced, closed, visible,
-                                   read_start, verified)
+
+BenchmarkReport ReportTimelines(const std::vector<std::vector<FileTimeline>>& streams) {
+  BenchmarkReport report = BenchmarkReport::array();
+  for (const std::vector<FileTimeline>& files : streams) {
+    BenchmarkReport& stream = report.emplace_back(BenchmarkReport::array());
+    for (const FileTimeline& file : files) {
+      stream.push_back({{"start", file.start},
+                        {"written", file.written},
+                        {"synced", file.synced},
+                        {"closed", file.closed},
+                        {"visible", file.visible},
+                        {"read_start", file.read_start},
+                        {"verified", file.verified}});
+    }
+  }
+  return report;
+}
 
 class WriteWorkload {
  public:
@@ -82,7 +97,7 @@ class WriteWorkload {
         RunInParallel(streams_.size(), [this](size_t stream) { return VerifyStream(stream); }));
     report["verified_read_gb_per_second"] =
         RoundFigure(gigabytes / read_stopwatch.GetElapsedSeconds());
-    if (options_.reports_timelines) report["timelines"] = nlohmann::json(timelines_);
+    if (options_.reports_timelines) report["timelines"] = ReportTimelines(timelines_);
     return report;
   }
 
