@@ -174,6 +174,10 @@ Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
   }
   co_await CollectControlStatus(router, status);
   co_await CollectMetadataStatus(router, status);
+  if (status.leaderless_shards.empty()) {
+    auto snapshots = co_await SurveySnapshots(router, kRootProject, kRequestTimeout);
+    if (snapshots.ok()) status.snapshots = *std::move(snapshots);
+  }
   status.warnings = ListPoolWarnings(status);
   for (const PoolWarning& warning : status.warnings) {
     status.health = std::max(status.health, warning.health);

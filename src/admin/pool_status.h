@@ -7,6 +7,7 @@
 
 #include "admin/hosts.h"
 #include "admin/missing_copies.h"
+#include "audit/snapshot_survey.h"
 #include "control/node_requests.h"
 #include "node_status/pool_space.h"
 #include "protocol/control.h"
@@ -63,6 +64,7 @@ struct PoolStatus {
   MetadataStatistics metadata;
   std::optional<std::vector<HostSummary>> hosts;  // Also needs an administrator's credential.
   std::string host_error;                         // Why `hosts` is absent despite that.
+  std::optional<SnapshotSurvey> snapshots;        // Also needs an administrator's credential.
 };
 
 // Asks every node directly, so it answers within seconds also when no shard has a leader.

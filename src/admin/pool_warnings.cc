@@ -6,6 +6,7 @@
 #include "admin/host_warnings.h"
 #include "admin/recovery_warnings.h"
 #include "admin/redundancy_warnings.h"
+#include "admin/snapshots.h"
 #include "admin/space_warnings.h"
 #include "admin/warning_text.h"
 #include "config/quantity.h"
@@ -114,6 +115,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
                         "garbage collection is delayed: " + status.control->gc_error,
                         "It retries by itself. If this persists, read the logs of the nodes."});
   }
+  if (status.snapshots) CheckSnapshots(*status.snapshots, warnings);
   std::ranges::sort(warnings, [](const PoolWarning& left, const PoolWarning& right) {
     return std::tie(right.health, left.code, left.message) <
            std::tie(left.health, right.code, right.message);

@@ -2,6 +2,7 @@
 
 #include "admin/erasure_code.h"
 #include "admin/pool_warnings.h"
+#include "admin/snapshots.h"
 #include "config/quantity.h"
 #include "control/placement.h"
 #include "protocol/chunk_layout.h"
@@ -67,8 +68,10 @@ std::string DescribeDeduplication(const PoolStatus& status) {
   }
   if (!status.leaderless_shards.empty()) return "unknown; the sums omit unavailable shards";
   if (distinct_bytes == 0) return "none";
-  return fmt::format("unknown; at least {} is garbage or uncommitted",
-                     FormatSize(distinct_bytes - mapped_bytes));
+  const bool has_snapshots = status.snapshots && !status.snapshots->snapshots.empty();
+  return fmt::format("unknown; at least {} is {}garbage or uncommitted",
+                     FormatSize(distinct_bytes - mapped_bytes),
+                     has_snapshots ? "only in snapshots, " : "");
 }
 
 std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
@@ -183,6 +186,7 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
           {"leaderless_shard_count", status.leaderless_shards.size()},
           {"moving_shard_count", CountMovingShards(status.map)},
           {"gc_epoch", status.control ? JsonValue(status.control->gc.finished_epoch) : JsonValue()},
+          {"snapshots", status.snapshots ? ConvertSnapshotsToJson(*status.snapshots) : JsonValue()},
           {"nodes", ConvertNodesToJson(status)},
           {"hosts", status.hosts ? ConvertHostsToJson(*status.hosts) : JsonValue()}};
 }
@@ -244,6 +248,8 @@ std::string FormatPoolStatus(const PoolStatus& status) {
                                            missing.chunk_count, status.totals.chunk_count,
                                            FormatSize(missing.byte_count))});
   }
+  if (status.snapshots && !status.snapshots->snapshots.empty())
+    rows.push_back({"Snapshots:", SummarizeSnapshots(*status.snapshots)});
   if (status.control) {
     const GcProgress& gc = status.control->gc;
     rows.push_back(

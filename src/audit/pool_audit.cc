@@ -156,6 +156,8 @@ Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
       HIVEFS_CO_TRY(co_await FindFiles(router, result.findings.missing_hashes, page_count));
   result.unreachable_files =
       HIVEFS_CO_TRY(co_await FindFiles(router, result.findings.unreachable_hashes, page_count));
+  result.snapshots =
+      HIVEFS_CO_TRY(co_await AuditSnapshots(router, result.findings.missing_hashes, page_count));
   std::vector<ChunkHash> other_hashes;
   for (const ChunkProblem& problem : result.findings.chunk_problems) {
     if (!problem.is_data_lost) other_hashes.push_back(problem.hash);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "audit/snapshot_survey.h"
 #include "protocol/audit.h"
 #include "rpc/shard_router.h"
 
@@ -15,6 +16,7 @@ struct PoolAudit {
   std::vector<InodeId> unreachable_files;
   // Both of those, and the files that use a chunk of `findings.chunk_problems`.
   std::vector<InodeId> affected_files;
+  SnapshotAudit snapshots;
 };
 
 // Sends a CompareReplicasRequest to every shard, and describes each replica that differs.

@@ -72,6 +72,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
     return names;
   };
   std::vector<std::string> problems = findings.replica_problems;
+  std::ranges::copy(audit.snapshots.problems, std::back_inserter(problems));
   for (const ChunkProblem& problem : findings.chunk_problems) {
     problems.push_back(fmt::format("chunk {}: {}", problem.hash.ToHex(), problem.description));
   }
@@ -90,6 +91,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
                       {"over_replicated_chunks", findings.over_replicated_chunks},
                       {"reference_count_mismatches", findings.reference_count_mismatches},
                       {"namespace_errors", findings.namespace_errors},
+                      {"snapshot_errors", audit.snapshots.problems.size()},
                       {"differing_replicas", findings.replica_problems.size()},
                       {"unchecked_chunks", findings.unchecked_chunks},
                       {"unsettled_chunks", findings.unsettled_chunks},
@@ -98,7 +100,8 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
                       {"unchecked_nodes", unchecked_nodes},
                       {"affected_paths", list_paths(audit.affected_files)},
                       {"unreachable_paths", list_paths(audit.unreachable_files)},
-                      {"damaged_paths", list_paths(audit.damaged_files)}};
+                      {"damaged_paths", list_paths(audit.damaged_files)},
+                      {"damaged_snapshots", audit.snapshots.damaged_snapshots}};
 }
 
 void PrintReport(const JsonValue& report) {
@@ -132,7 +135,13 @@ Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
   } else {
     PrintReport(report);
   }
-  if (audit.findings.IsClean()) co_return Status();
+  if (audit.findings.IsClean() && audit.snapshots.problems.empty()) co_return Status();
+  if (audit.findings.IsClean() ||
+      (!audit.snapshots.damaged_snapshots.empty() && audit.damaged_files.empty())) {
+    co_return MakeError(ErrorCode::kCorruption,
+                        "some snapshots are damaged. Start any node that is down. If the damage "
+                        "remains, copy what you need from them, and run `hivefs snapshot remove`");
+  }
   if (report.at("problems").empty()) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "the copies of {} chunks could not be checked. Start or reconnect the "

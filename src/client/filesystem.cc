@@ -78,6 +78,8 @@ void Filesystem::SetSyncModeSource(std::function<SyncMode()> get_mode) {
 
 KernelInodeTable& Filesystem::GetKernelInodeTable() { return host_->context.nodes; }
 
+SnapshotReader& Filesystem::GetSnapshotReader() { return host_->snapshots; }
+
 uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 
 Task<Status> Filesystem::Drain() {

@@ -17,6 +17,7 @@
 namespace hivefs {
 
 struct HostComponents;
+class SnapshotReader;
 
 // One mounted host, with inode-based operations that mirror the low-level FUSE interface. It
 // belongs to the main loop. Status::ToErrno gives an application's error.
@@ -45,6 +46,7 @@ class Filesystem {
   // Each change calls `get_mode`, except a write, which has O_DSYNC instead.
   void SetSyncModeSource(std::function<SyncMode()> get_mode);
   KernelInodeTable& GetKernelInodeTable();
+  SnapshotReader& GetSnapshotReader();
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();

@@ -113,13 +113,15 @@ Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, in
 
 Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt,
                                                  ChangePreparation prepare) {
-  const OpenFilePointer source = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(range.source));
-  const OpenFilePointer destination = HIVEFS_CO_TRY(host_->GetUsableFile(range.destination));
-  if (source->old_content) co_return Status::FromErrno(ESTALE);
+  const OpenFilePointer source =
+      range.snapshot_source ? nullptr : HIVEFS_CO_TRY(host_->GetUsableFile(range.source));
+  const OpenFilePointer destination =
+      HIVEFS_CO_TRY(BeginOperation().GetUsableFile(range.destination));
+  if (source && source->old_content) co_return Status::FromErrno(ESTALE);
   const Result<uint64_t> length = co_await host_->io.Clone(
-      source, destination, {range.source_offset, range.destination_offset, range.length}, interrupt,
-      std::move(prepare));
-  HIVEFS_CO_TRY(source->CheckNotStale());
+      source ? source->inode->content : range.snapshot_source, destination,
+      {range.source_offset, range.destination_offset, range.length}, interrupt, std::move(prepare));
+  if (source) HIVEFS_CO_TRY(source->CheckNotStale());
   HIVEFS_CO_TRY(destination->CheckNotStale());
   co_return length;
 }

@@ -7,6 +7,8 @@
 #include "client/operations/names/create.h"
 #include "client/operations/names/unlink.h"
 #include "client/operations/tree_prefetcher.h"
+#include "client/snapshots/snapshot_reader.h"
+#include "client/snapshots/write_through_service.h"
 #include "client/space_reporter.h"
 
 namespace hivefs {
@@ -27,6 +29,9 @@ struct HostComponents {
   LockManager locks{context, reader, executor};
   SpaceReporter space{*context.router};
   HostCallbackService callbacks{context, executor, ownership};
+  WriteThroughService write_through{*context.router, *context.pipeline, context.contents};
+  SnapshotReader snapshots{*context.router,
+                           std::bind_front(&ContentStore::OpenSnapshotContent, &context.contents)};
   JournalSupervisor supervisor{context.environment, *context.router, *context.pipeline,
                                context.options.memory_bytes / kPipelineMemoryDivisor,
                                [this](const OwnershipLoss& loss) {

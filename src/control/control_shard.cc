@@ -3,6 +3,7 @@
 #include "control/gc_driver.h"
 #include "control/level_change.h"
 #include "control/placement_driver.h"
+#include "control/snapshot_driver.h"
 #include "protocol/upgrade.h"
 
 namespace hivefs {
@@ -35,11 +36,13 @@ class ControlShard final : public StateMachine {
     placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
     loss_driver_ =
         std::make_unique<LossDriver>(environment_, router_, state_, *gc_driver_, audit_damage_);
+    snapshot_driver_ = std::make_unique<SnapshotDriver>(environment_, router_, replica_, state_);
   }
 
   void StopLeading() override {
     // Cancels the running handlers, which use the drivers.
     registrations_.clear();
+    snapshot_driver_.reset();
     loss_driver_.reset();
     gc_driver_.reset();
     placement_driver_.reset();
@@ -61,7 +64,11 @@ class ControlShard final : public StateMachine {
         request.time = std::max(request.time, environment_.GetWallTime());
       return placement_driver_->HandleRequest(std::move(request));
     });
-    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
+    ServeOnLeader<CreateSnapshotRequest, RemoveSnapshotRequest, HoldSnapshotRequest,
+                  SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest>(
+        [this](auto request) { return snapshot_driver_->HandleRequest(std::move(request)); });
+    ServeOnLeader<RunGcRequest>([this](auto request) { return RunGc(request); });
+    ServeOnLeader<StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
     ServeOnLeader<RecordLossRequest>(
         [this](auto request) { return loss_driver_->HandleRequest(request); });
@@ -80,6 +87,11 @@ class ControlShard final : public StateMachine {
     };
     RpcEndpoint& endpoint = router_.GetEndpoint();
     (registrations_.push_back(endpoint.Serve<Requests>(kControlShard, guarded_handler)), ...);
+  }
+
+  Task<Result<GcProgress>> RunGc(RunGcRequest request) {
+    co_await snapshot_driver_->AwaitDeletions();
+    co_return co_await gc_driver_->HandleRequest(request);
   }
 
   Task<Result<ControlStatus>> GetControlStatus() {
@@ -103,6 +115,7 @@ class ControlShard final : public StateMachine {
   std::unique_ptr<GcDriver> gc_driver_;
   std::unique_ptr<PlacementDriver> placement_driver_;
   std::unique_ptr<LossDriver> loss_driver_;
+  std::unique_ptr<SnapshotDriver> snapshot_driver_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 

@@ -40,10 +40,14 @@ Status MergeRevocations(const ShardMap& current, ShardMap& next) {
 
 ControlState::ControlState(ShardRouter& router, Replica& replica)
     : router_(router), replica_(replica) {
-  LoadFromStore();
+  LoadMapAndProgress();
 }
 
 bool ControlState::ApplyCommand(const ControlCommand& command) {
+  if (const auto* change = std::get_if<SnapshotCatalogCommand>(&command)) {
+    snapshots_.ApplyCommand(*change);
+    return true;
+  }
   if (const auto* map = std::get_if<ShardMap>(&command)) {
     // The validation compares only what all valid maps share, so every replica gets one result.
     if (map->version <= map_version_ || !ValidateNextShardMap(*router_.GetShardMap(), *map).ok())
@@ -54,11 +58,16 @@ bool ControlState::ApplyCommand(const ControlCommand& command) {
   } else {
     replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(command)));
   }
-  LoadFromStore();
+  LoadMapAndProgress();
   return true;
 }
 
 void ControlState::LoadFromStore() {
+  LoadMapAndProgress();
+  snapshots_.LoadFromStore();
+}
+
+void ControlState::LoadMapAndProgress() {
   map_version_ = kInitialMapVersion;
   if (const auto value = replica_.GetStore().Get(kShardMapKey)) {
     ShardMap map = *Decode<ShardMap>(*value);
@@ -72,6 +81,7 @@ void ControlState::LoadFromStore() {
 }
 
 Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string_view value) {
+  if (SnapshotCatalog::IsCatalogKey(key)) return SnapshotCatalog::NormalizeRow(key, value);
   if (key == kShardMapKey) return EncodeToString(HIVEFS_TRY(Decode<ShardMap>(value)));
   if (key == kLossProgressKey) return EncodeToString(HIVEFS_TRY(Decode<LossProgress>(value)));
   return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
@@ -119,6 +129,10 @@ Task<Status> ControlState::CommitGcProgress(GcProgress progress) {
 
 Task<Status> ControlState::CommitLossProgress(LossProgress progress) {
   return CommitCommand(replica_, progress);
+}
+
+Task<Status> ControlState::CommitSnapshotChange(SnapshotCatalogCommand command) {
+  return CommitCommand(replica_, std::move(command));
 }
 
 }  // namespace hivefs

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "async/semaphore.h"
+#include "control/snapshot_catalog.h"
 #include "protocol/control.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
@@ -23,10 +24,11 @@ struct LossProgress {
 
 // A map takes effect only if it is newer than the stored one. It may skip versions after the group
 // has lost its majority's disks, because it is derived from the leader's cached map.
-using ControlCommand = std::variant<ShardMap, GcProgress, LossProgress>;
+using ControlCommand = std::variant<ShardMap, GcProgress, LossProgress, SnapshotCatalogCommand>;
 
-// The replicated state of the control group: the shard map, the GC epoch and any loss. Each applied
-// map goes to the node's router, so the router of the leader has the current one.
+// The replicated state of the control group: the shard map, the GC epoch, any loss and the
+// snapshots. Each applied map goes to the node's router, so the router of the leader has the
+// current one.
 class ControlState {
  public:
   ControlState(ShardRouter& router, Replica& replica);
@@ -38,6 +40,7 @@ class ControlState {
   static Result<std::string> NormalizeRow(std::string_view key, std::string_view value);
   const GcProgress& gc_progress() const { return gc_progress_; }
   const LossProgress& loss_progress() const { return loss_progress_; }
+  const SnapshotCatalog& snapshots() const { return snapshots_; }
 
   // On the leader: commits what `modify` makes of the current map. It gets the map without the
   // revocations, so a call that changes nothing does not copy them. Those that it adds are merged.
@@ -48,8 +51,10 @@ class ControlState {
   // On the leader.
   Task<Status> CommitGcProgress(GcProgress progress);
   Task<Status> CommitLossProgress(LossProgress progress);
+  Task<Status> CommitSnapshotChange(SnapshotCatalogCommand command);
 
  private:
+  void LoadMapAndProgress();
   // Returns the committed revocations that `map` lacks, because it comes from another history.
   std::map<std::string, Timestamp> ListMissingRevocations(const ShardMap& map);
 
@@ -59,6 +64,7 @@ class ControlState {
   ShardMap map_without_revocations_;
   GcProgress gc_progress_;
   LossProgress loss_progress_;
+  SnapshotCatalog snapshots_{replica_.GetStore()};
   Semaphore map_update_mutex_{1};
 };
 

@@ -13,10 +13,6 @@
 namespace hivefs {
 namespace {
 
-// A kernel with SELinux does not pass this attribute to FUSE. After one EOPNOTSUPP, `ls -l` stops
-// asking for it.
-constexpr std::string_view kSelinuxLabelName = "security.selinux";
-
 Timestamp ConvertToTimestamp(timespec time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
@@ -147,18 +143,6 @@ Task<Status> HandleReadSymlink(FuseRequest& request) {
   co_return Status();
 }
 
-// A `capacity` of 0 asks for the size.
-Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity) {
-  if (capacity == 0) {
-    request.SendReply(fuse_reply_xattr, bytes.size());
-  } else if (bytes.size() <= capacity) {
-    request.SendReply(fuse_reply_buf, bytes.data(), bytes.size());
-  } else {
-    return Status::FromErrno(ERANGE);
-  }
-  return {};
-}
-
 Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capacity) {
   if (name == kCapabilityName && IsOwnRequest(request)) co_return Status::FromErrno(ENODATA);
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
@@ -171,13 +155,7 @@ Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capac
 
 Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
   const auto names = HIVEFS_CO_TRY(co_await request.filesystem().ListXattrs(request.inode()));
-  std::string list;
-  for (const std::string& name : names) {
-    // The kernel leaves it to the filesystem to hide these from ordinary users.
-    if (name.starts_with("trusted.") && request.GetCaller().uid != 0) continue;
-    list.append(name).push_back('\0');
-  }
-  co_return ReplyXattrBytes(request, list, capacity);
+  co_return ReplyXattrNames(request, names, capacity);
 }
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
@@ -249,6 +227,28 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
 }
 
 }  // namespace
+
+Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity) {
+  if (capacity == 0) {
+    request.SendReply(fuse_reply_xattr, bytes.size());
+  } else if (bytes.size() <= capacity) {
+    request.SendReply(fuse_reply_buf, bytes.data(), bytes.size());
+  } else {
+    return Status::FromErrno(ERANGE);
+  }
+  return {};
+}
+
+Status ReplyXattrNames(FuseRequest& request, const std::vector<std::string>& names,
+                       size_t capacity) {
+  std::string list;
+  for (const std::string& name : names) {
+    // The kernel leaves it to the filesystem to hide these from ordinary users.
+    if (name.starts_with("trusted.") && request.GetCaller().uid != 0) continue;
+    list.append(name).push_back('\0');
+  }
+  return ReplyXattrBytes(request, list, capacity);
+}
 
 void AddAttributeOperations(fuse_lowlevel_ops& operations) {
   operations.getattr = DispatchRequest<HandleGetAttributes>;

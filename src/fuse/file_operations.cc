@@ -229,20 +229,18 @@ Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uin
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
-Task<Result<uint64_t>> FindHoleBlock(Filesystem& filesystem, FileHandleId handle, uint64_t offset,
-                                     uint64_t size) {
+Task<Result<uint64_t>> FindHoleBlock(const SeekFunction& seek, uint64_t offset, uint64_t size) {
   while (true) {
-    const uint64_t hole = HIVEFS_CO_TRY(co_await filesystem.Seek(handle, offset, SEEK_HOLE));
+    const uint64_t hole = HIVEFS_CO_TRY(co_await seek(offset, SEEK_HOLE));
     const uint64_t block = GetBlockStart(hole + kSeekBlockSize - 1);
     if (block >= size) co_return size;
-    const Result<uint64_t> data = co_await filesystem.Seek(handle, block, SEEK_DATA);
+    const Result<uint64_t> data = co_await seek(block, SEEK_DATA);
     if (data.ok() ? *data >= block + kSeekBlockSize : data.status().ToErrno() == ENXIO)
       co_return block;
     offset = HIVEFS_CO_TRY(data);
   }
 }
 
-// Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
 Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   const bool has_all_stores = co_await request.context().files.mappings().WriteBackStores(
@@ -250,16 +248,12 @@ Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseF
   const uint64_t size =
       HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode())).attributes.size;
   if (offset >= size) co_return Status::FromErrno(ENXIO);
-  uint64_t result = GetBlockStart(offset);
-  if (!has_all_stores) {
-    if (whence == SEEK_HOLE) result = size;  // Any hole may have a store.
-  } else if (whence == SEEK_HOLE) {
-    result = HIVEFS_CO_TRY(co_await FindHoleBlock(filesystem, file.GetHandle(), result, size));
-  } else {
-    result =
-        GetBlockStart(HIVEFS_CO_TRY(co_await filesystem.Seek(file.GetHandle(), result, whence)));
+  uint64_t result = whence == SEEK_HOLE ? size : offset;  // Any hole may have a store.
+  if (has_all_stores) {
+    result = HIVEFS_CO_TRY(co_await SeekToBlock(
+        std::bind_front(&Filesystem::Seek, &filesystem, file.GetHandle()), offset, whence, size));
   }
-  request.SendReply(fuse_reply_lseek, static_cast<off_t>(std::max(offset, result)));
+  request.SendReply(fuse_reply_lseek, static_cast<off_t>(result));
   co_return Status();
 }
 
@@ -274,14 +268,9 @@ Task<Status> CopyAndReply(FuseRequest& request, FileCall call, CopyRange copy) {
 Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseFile source,
                              fuse_ino_t destination_node, uint64_t destination_offset,
                              FuseFile destination, size_t length, int /*flags*/) {
-  constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
-  const CopyRange copy{source.GetHandle(), source_offset, destination.GetHandle(),
-                       destination_offset, std::min<uint64_t>(length, kMaxLength)};
-  FileCall call = request.GetCall(destination.GetHandle());
-  call.node = {destination_node};
-  request.context().files.RecordRequest(call, request.extras().opcode);
-  return request.context().files.lock_holders().RunUnderInodeLock(
-      call, CopyAndReply(request, call, copy));
+  return CopyRangeToNode(
+      request, {destination_node},
+      {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length});
 }
 
 FileLock ConvertToFileLock(const struct flock& lock, const fuse_file_info& info) {
@@ -325,6 +314,25 @@ Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {
 }
 
 }  // namespace
+
+// Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
+Task<Result<uint64_t>> SeekToBlock(SeekFunction seek, uint64_t offset, int whence, uint64_t size) {
+  if (offset >= size) co_return Status::FromErrno(ENXIO);
+  const uint64_t block = GetBlockStart(offset);
+  if (whence == SEEK_HOLE)
+    co_return std::max(offset, HIVEFS_CO_TRY(co_await FindHoleBlock(seek, block, size)));
+  co_return std::max(offset, GetBlockStart(HIVEFS_CO_TRY(co_await seek(block, whence))));
+}
+
+Task<Status> CopyRangeToNode(FuseRequest& request, KernelNodeId node, CopyRange copy) {
+  constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
+  copy.length = std::min(copy.length, kMaxLength);
+  FileCall call = request.GetCall(copy.destination);
+  call.node = node;
+  request.context().files.RecordRequest(call, request.extras().opcode);
+  return request.context().files.lock_holders().RunUnderInodeLock(
+      call, CopyAndReply(request, call, std::move(copy)));
+}
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.open = DispatchRequest<HandleOpen>;

@@ -7,10 +7,25 @@
 namespace hivefs {
 
 inline constexpr std::string_view kCapabilityName = "security.capability";
+// A kernel with SELinux does not pass this attribute to FUSE. After one EOPNOTSUPP, `ls -l` stops
+// asking for it.
+inline constexpr std::string_view kSelinuxLabelName = "security.selinux";
 
 void AddNameOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);
+
+// For these two, a `capacity` of 0 asks for the size.
+Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity);
+Status ReplyXattrNames(FuseRequest& request, const std::vector<std::string>& names,
+                       size_t capacity);
+
+// Returns the result of an LSEEK in a file of `size` bytes. `seek` finds the exact boundaries.
+using SeekFunction = std::function<Task<Result<uint64_t>>(uint64_t offset, int whence)>;
+Task<Result<uint64_t>> SeekToBlock(SeekFunction seek, uint64_t offset, int whence, uint64_t size);
+
+// Runs and answers a COPY_FILE_RANGE whose destination is the live file `node`.
+Task<Status> CopyRangeToNode(FuseRequest& request, KernelNodeId node, CopyRange copy);
 
 // Adds `node` to the request's PermissionCheck. It precedes each wait of the handler, so the host
 // knows the permissions that the kernel has just checked.

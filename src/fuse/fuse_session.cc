@@ -8,8 +8,8 @@
 
 #include "async/wait.h"
 #include "fuse/fuse_capabilities.h"
-#include "fuse/fuse_operations.h"
 #include "fuse/mount/mount_control.h"
+#include "fuse/snapshots/snapshot_routing.h"
 #include "fuse/transport/fuse_metrics.h"
 
 namespace hivefs {
@@ -70,10 +70,8 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
 
 // libfuse only parses requests and encodes replies. It needs a descriptor, but does no I/O on it.
 Status FuseSession::CreateLibfuseSession() {
-  fuse_lowlevel_ops operations{.init = NegotiateFuseCapabilities};
-  AddNameOperations(operations);
-  AddAttributeOperations(operations);
-  AddFileOperations(operations);
+  fuse_lowlevel_ops operations = MakeMountOperations();
+  operations.init = NegotiateFuseCapabilities;
 
   std::string program = "hivefs";
   std::array words{program.data()};
@@ -183,7 +181,8 @@ void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
   if (HasWaitingCaller(message.opcode)) {
     device_.RecordRequest(message.request_id, message.thread_id, message.bytes.size());
   }
-  names_.RecordRequest({message.opcode, message.thread_id, message.node});
+  if (!SnapshotNodeTable::IsSnapshotNode(message.node))
+    names_.RecordRequest({message.opcode, message.thread_id, message.node});
   dispatcher_.SetExtras(std::move(message.extras));
   const fuse_buf buffer{.size = message.bytes.size(), .mem = message.bytes.data()};
   fuse_session_process_buf(session_.get(), &buffer);

@@ -1,13 +1,11 @@
 // Requests on directories and their entries.
 
-#include <linux/fuse.h>
-
 #include <cstdio>
-#include <span>
 
 #include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/own_calls/own_requests.h"
+#include "fuse/transport/listing_reply.h"
 
 namespace hivefs {
 namespace {
@@ -129,49 +127,23 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   co_return status;
 }
 
-// Returns false if `entry` does not fit in `space`, which it otherwise advances.
-bool AddListedEntry(FuseRequest& request, const ListedEntry& entry, bool with_attributes,
-                    std::span<char>& space) {
-  const char* name = entry.name.c_str();
-  // The kernel counts only the entries that it receives.
-  if (with_attributes &&
-      fuse_add_direntry_plus(nullptr, nullptr, 0, name, nullptr, 0) > space.size()) {
-    return false;
-  }
-  // No request would confirm the move of a listed directory.
-  const bool has_entry =
-      entry.entry && !request.context().names.moves.NeedsMove(request.node(), *entry.entry);
-  fuse_entry_param parameters = has_entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
-  if (!has_entry) {
-    parameters.attr.st_ino = entry.inode.value;
-    parameters.attr.st_mode = entry.type;
-  }
-  const auto cookie = static_cast<off_t>(entry.cookie);
-  const size_t size =
-      with_attributes
-          ? fuse_add_direntry_plus(nullptr, space.data(), space.size(), name, &parameters, cookie)
-          : fuse_add_direntry(nullptr, space.data(), space.size(), name, &parameters.attr, cookie);
-  if (size > space.size()) return false;
-  space = space.subspan(size);
-  return true;
-}
-
 template <bool kWithAttributes>
 Task<Status> HandleReadDirectory(FuseRequest& request, size_t size, off_t cookie, FuseFile) {
-  // The kernel discards entries beyond the caller's buffer, which is 32 KiB with glibc.
-  constexpr size_t kMaxEntryCount = 1024;
-  constexpr size_t kMinEntrySize =
-      (kWithAttributes ? FUSE_NAME_OFFSET_DIRENTPLUS : FUSE_NAME_OFFSET) + 8;
   const std::vector<ListedEntry> entries =
       HIVEFS_CO_TRY(co_await request.filesystem().ReadDirectory(
-          request.inode(), cookie, std::min(kMaxEntryCount, size / kMinEntrySize),
+          request.inode(), cookie, ListingReply::GetMaxEntryCount(size, kWithAttributes),
           kWithAttributes));
-  const MutableBuffer reply(size);
-  std::span<char> space(reply.data(), size);
+  ListingReply reply(size, kWithAttributes);
   for (const ListedEntry& entry : entries) {
-    if (!AddListedEntry(request, entry, kWithAttributes, space)) break;
+    if (!reply.HasSpace(entry.name)) break;
+    // No request would confirm the move of a listed directory.
+    const bool has_entry =
+        entry.entry && !request.context().names.moves.NeedsMove(request.node(), *entry.entry);
+    reply.AddEntry(entry.name, entry.cookie,
+                   has_entry ? request.GrantEntry(*entry.entry)
+                             : ListingReply::MakeBareEntry(entry.inode, entry.type));
   }
-  request.SendReply(fuse_reply_buf, reply.data(), size - space.size());
+  request.SendReply(fuse_reply_buf, reply.data(), reply.size());
   co_return Status();
 }
 

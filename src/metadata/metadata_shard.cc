@@ -67,6 +67,10 @@ class MetadataShard final : public StateMachine {
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
           ForgetJournalRequest, DropRetainedFilesRequest, InspectInodesRequest,
           InspectEntriesRequest, FindNamesRequest, GetLoggedLevelsRequest>();
+    Serve<BeginCutRequest, CutRequest, EndCutRequest, DeleteVersionsRequest,
+          ListShardSnapshotsRequest, AuditSnapshotsRequest>();
+    Serve<GetSnapshotInodeRequest, SnapshotLookupRequest, ReadSnapshotDirectoryRequest,
+          GetSnapshotExtentsRequest>();
   }
 
   template <typename... Requests>

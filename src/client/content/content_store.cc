@@ -34,6 +34,14 @@ std::unique_ptr<FileContent> ContentStore::OpenContent(const Inode& inode) {
   return std::make_unique<FileContent>(pipeline_, view, std::move(reader), make_writer);
 }
 
+std::unique_ptr<FileContent> ContentStore::OpenSnapshotContent(SnapshotId snapshot,
+                                                               const Inode& inode) {
+  auto view = std::make_shared<FileView>(inode, *extent_budget_);
+  auto reader = std::make_unique<FileReader>(router_, pipeline_.journal(), *chunk_cache_, readers_,
+                                             *view, snapshot);
+  return std::make_unique<FileContent>(pipeline_, view, std::move(reader), nullptr);
+}
+
 void ContentStore::PrefetchExtents(const std::vector<Extent>& extents) {
   chunk_cache_->PrefetchChunks(extents);
 }

@@ -23,6 +23,8 @@ class ContentStore {
 
   // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.
   std::unique_ptr<FileContent> OpenContent(const Inode& inode);
+  // `inode` is a regular file of `snapshot`. The result must only be read or cloned from.
+  std::unique_ptr<FileContent> OpenSnapshotContent(SnapshotId snapshot, const Inode& inode);
   // Starts to download the chunks of `extents`, unless many downloads are running.
   void PrefetchExtents(const std::vector<Extent>& extents);
 

@@ -5,6 +5,7 @@
 
 #include "async/wait.h"
 #include "base/buffer_slices.h"
+#include "transfer/snapshot_calls.h"
 
 namespace hivefs {
 namespace {
@@ -132,7 +133,11 @@ Task<Status> FileReader::FetchPage(uint64_t offset, uint32_t extent_count) {
   const absl::Cleanup finish_fetch = [&] { view_.FinishFetch(fetch); };
   const ShardId shard = router_.GetShardMap()->GetMetadataShard(view_.GetInode()).id;
   const GetExtentsRequest request{view_.GetInode(), offset, extent_count};
-  const GetExtentsReply page = HIVEFS_CO_TRY(co_await router_.Call(shard, request));
+  Task<Result<GetExtentsReply>> call =
+      snapshot_.number
+          ? ReadFromSnapshot(router_, request.inode, GetSnapshotExtentsRequest{snapshot_, request})
+          : router_.Call(shard, request);
+  const GetExtentsReply page = HIVEFS_CO_TRY(co_await call);
   // After an eviction that this host has not noticed, the page may be of another host's version.
   // It would mix with the cached pages, and changes that rest on it would be exported without it.
   const uint64_t generation = view_.GetOwnedGeneration();

@@ -4,6 +4,7 @@
 #include "client/content/file_view.h"
 #include "client/content/reader_registry.h"
 #include "client/journal/journal.h"
+#include "protocol/snapshot_id.h"
 
 namespace hivefs {
 
@@ -11,12 +12,13 @@ namespace hivefs {
 class FileReader {
  public:
   FileReader(ShardRouter& router, Journal& journal, HostChunkCache& chunk_cache,
-             ReaderRegistry& registry, FileView& view)
+             ReaderRegistry& registry, FileView& view, SnapshotId snapshot = {})
       : router_(router),
         journal_(journal),
         chunk_cache_(chunk_cache),
         registry_(registry),
-        view_(view) {}
+        view_(view),
+        snapshot_(snapshot) {}
 
   Task<Result<BufferList>> Read(uint64_t offset, size_t length);
   Task<Result<uint64_t>> Seek(uint64_t offset, int whence);
@@ -48,6 +50,7 @@ class FileReader {
   HostChunkCache& chunk_cache_;
   ReaderRegistry& registry_;
   FileView& view_;
+  const SnapshotId snapshot_;        // Its number is 0 for a live file.
   std::vector<ReadStream> streams_;  // The most recently used is last.
   TaskScope scope_;
 };

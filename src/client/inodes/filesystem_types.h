@@ -19,6 +19,8 @@
 
 namespace hivefs {
 
+class FileContent;
+
 // The rename of a new file with this many mean chunk sizes uncommitted does not wait for them.
 inline constexpr uint64_t kMinEarlyRenameChunkCount = 16;
 
@@ -152,6 +154,7 @@ struct CopyRange {
   FileHandleId destination;
   uint64_t destination_offset = 0;
   uint64_t length = 0;
+  std::shared_ptr<FileContent> snapshot_source;  // If set, it replaces `source`.
 };
 
 struct FilesystemSpace {

@@ -123,11 +123,10 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
   co_return Status();
 }
 
-Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer destination,
-                                     CloneRange range, InterruptFlag interrupt,
-                                     ChangePreparation prepare) {
-  const std::shared_ptr<FileContent> source_content = source->inode->content;
-  const uint64_t source_size = source_content->GetSize();
+Task<Result<uint64_t>> FileIo::Clone(std::shared_ptr<FileContent> source,
+                                     OpenFilePointer destination, CloneRange range,
+                                     InterruptFlag interrupt, ChangePreparation prepare) {
+  const uint64_t source_size = source->GetSize();
   if (range.source_offset >= source_size || range.length == 0) co_return uint64_t{0};
   range.length = std::min(range.length, source_size - range.source_offset);
   HIVEFS_CO_TRY(CheckRange(range.destination_offset, range.length));
@@ -140,7 +139,7 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
     const CloneRange rest{range.source_offset + copied_bytes,
                           range.destination_offset + copied_bytes, range.length - copied_bytes};
     const Result<uint64_t> length = co_await inode.content->CloneFrom(
-        *source_content, rest, now, interrupt, /*may_drain=*/copied_bytes == 0);
+        *source, rest, now, interrupt, /*may_drain=*/copied_bytes == 0);
     if (!length.ok() && copied_bytes == 0) co_return length;
     if (!length.ok() || *length == 0) break;
     RecordContentChange(inode, now);

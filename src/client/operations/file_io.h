@@ -12,7 +12,7 @@ class FileIo {
   Task<Status> Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags);
   Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
                         InterruptFlag interrupt, ChangePreparation prepare);
-  Task<Result<uint64_t>> Clone(OpenFilePointer source, OpenFilePointer destination,
+  Task<Result<uint64_t>> Clone(std::shared_ptr<FileContent> source, OpenFilePointer destination,
                                CloneRange range, InterruptFlag interrupt,
                                ChangePreparation prepare);
   // Makes the file's changes and its names durable.

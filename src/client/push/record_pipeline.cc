@@ -181,12 +181,24 @@ Task<Status> RecordPipeline::CheckSync(std::shared_ptr<PushSession> session, Tas
   co_return session->failure().GetCurrentError();
 }
 
+Task<Status> RecordPipeline::WaitForRecordCommit(std::shared_ptr<PushSession> session,
+                                                 Sequence sequence) {
+  for (auto& [id, shard] : session->shards()) {
+    if (shard.HasUncommittedRecord(sequence)) co_return co_await shard.WaitUntilCommitted(sequence);
+  }
+  co_return Status();
+}
+
 Task<Status> RecordPipeline::WaitUntilDurable(Sequence sequence) {
-  return CheckSync(sessions_.back(), journal_->SyncThrough(sequence));
+  Task<Status> sync = CheckSync(sessions_.back(), journal_->SyncThrough(sequence));
+  if (!write_through_.IsActive()) return sync;
+  return write_through_.AwaitSync(std::move(sync), WaitForRecordCommit(sessions_.back(), sequence));
 }
 
 Task<Status> RecordPipeline::WaitUntilAllDurable() {
-  return CheckSync(sessions_.back(), journal_->Sync());
+  Task<Status> sync = CheckSync(sessions_.back(), journal_->Sync());
+  if (!write_through_.IsActive()) return sync;
+  return write_through_.AwaitSync(std::move(sync), WaitUntilAllCommitted());
 }
 
 bool RecordPipeline::HasUncommittedRecords(InodeId inode) const {

@@ -7,6 +7,7 @@
 
 #include "async/task_scope.h"
 #include "client/journal/journal.h"
+#include "client/push/write_through.h"
 #include "protocol/control_host_status.h"
 #include "protocol/metadata.h"
 #include "rpc/shard_router.h"
@@ -87,9 +88,10 @@ class RecordPipeline {
   Sequence Append(JournalReservation reservation, Operation operation, uint64_t generation,
                   std::vector<InodeId> targets = {});
 
-  // These touch only the local journal.
+  // These touch only the local journal, except during write-through.
   Task<Status> WaitUntilDurable(Sequence sequence);
   Task<Status> WaitUntilAllDurable();
+  WriteThrough& write_through() { return write_through_; }
 
   // Whether the shard of `inode` has committed the record `sequence`.
   bool IsCommitted(InodeId inode, Sequence sequence) const;
@@ -110,6 +112,7 @@ class RecordPipeline {
 
  private:
   bool HasUnsalvagedRecords() const;
+  static Task<Status> WaitForRecordCommit(std::shared_ptr<PushSession> session, Sequence sequence);
   // Awaits a journal sync. It also fails if `session` can no longer commit the synced records.
   static Task<Status> CheckSync(std::shared_ptr<PushSession> session, Task<Status> sync);
 
@@ -118,6 +121,7 @@ class RecordPipeline {
   MountId mount_;
   uint64_t salvaged_record_count_ = 0;
   TimePoint salvage_start_time_;
+  WriteThrough write_through_;
 };
 
 }  // namespace hivefs

@@ -80,6 +80,9 @@ class ShardPipeline {
   std::span<const std::shared_ptr<PendingChunk>> GetFirstRecordChunks() const;
   Sequence GetLastSequence() const { return last_sequence_; }
   bool IsCommitted(Sequence sequence) const { return sequence <= watermark_; }
+  bool HasUncommittedRecord(Sequence sequence) const {
+    return std::ranges::binary_search(records_, sequence, {}, &PendingRecord::GetSequence);
+  }
   // The last uncommitted record that changes `inode`, or {0, 0}.
   Sequence GetUncommittedSequence(InodeId inode) const;
   // The uncommitted operations on `inode`, or nullopt if one of them changes a name.

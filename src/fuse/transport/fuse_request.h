@@ -10,6 +10,7 @@
 #include "fuse/files/file_coherence.h"
 #include "fuse/files/page_prefetcher.h"
 #include "fuse/names/name_reply.h"
+#include "fuse/snapshots/snapshot_node_table.h"
 #include "fuse/transport/fuse_device.h"
 #include "fuse/transport/handle_users.h"
 #include "fuse/transport/write_intake.h"
@@ -26,6 +27,7 @@ struct FuseContext {
   PagePrefetcher& page_prefetcher;
   FileCoherence& files;
   HandleUsers handle_users;
+  SnapshotNodeTable snapshot_nodes;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 

@@ -1,6 +1,7 @@
 #include "metadata/leader/audit_source.h"
 
 #include "async/wait.h"
+#include "base/checksum.h"
 #include "metadata/leader/sealed_run.h"
 
 namespace hivefs::metadata {
@@ -15,13 +16,10 @@ InodeId GetKeyInode(const KeyValueIterator& row) {
   return {ParseKeyPart<uint64_t>(row.key(), kFirstPartOffset)};
 }
 
-// `row` is an inode or an extent page.
+// `row` is an inode, an extent page or a version.
 ExtentPage DecodeRuns(const KeyValueIterator& row) {
-  if (row.key().front() == kExtentTag) return *Decode<ExtentPage>(row.value());
-  const Inode inode = *Decode<Inode>(row.value());
-  ExtentPage runs;
-  for (const Extent& extent : inode.inline_extents) runs.push_back({extent});
-  return runs;
+  const bool is_version = row.key().front() == kVersionTag;
+  return DecodeExtentRuns(is_version ? GetVersionedKey(row.key()) : row.key(), row.value());
 }
 
 Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
@@ -124,10 +122,12 @@ Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, RecountKind kind,
   HIVEFS_CO_TRY(CheckSealedEpoch(tables, epoch));
   const auto inodes = tables.OpenIterator(MakeKey(kInodeTag));
   const auto pages = tables.OpenIterator(MakeKey(kExtentTag));
+  const auto versions = tables.OpenIterator(MakeKey(kVersionTag));
   const auto prepares = tables.OpenIterator(MakeKey(kPrepareTag));
   const auto outbox = tables.OpenOutbox(tables.outbox().unsealed_begin, tables.outbox().end);
   HIVEFS_CO_TRY(co_await CountRows(*inodes, sorter, CountExtents));
   HIVEFS_CO_TRY(co_await CountRows(*pages, sorter, CountExtents));
+  HIVEFS_CO_TRY(co_await CountRows(*versions, sorter, CountExtents));
   if (kind == RecountKind::kExtents) co_return Status();
   HIVEFS_CO_TRY(co_await CountRows(*prepares, sorter, CountPrepare));
   HIVEFS_CO_TRY(co_await CountRows(*outbox, sorter, SubtractUnsealedDeltas));
@@ -155,6 +155,55 @@ Task<Result<std::vector<InodeId>>> AuditSource::Handle(FindChunkUsersRequest req
     });
   }
   co_return std::vector(users.begin(), users.end());
+}
+
+// The versions are sorted by row and the index by snapshot, so each side is reduced to a sum of
+// checksums for each snapshot.
+Task<Result<AuditSnapshotsReply>> AuditSource::Handle(AuditSnapshotsRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  Tables& tables = context_.tables;
+  const auto version = tables.OpenIterator(MakeKey(kVersionTag));
+  const auto change = tables.OpenIterator(MakeKey(kChangeTag));
+  struct Tally {
+    SnapshotUsage recorded_usage;
+    SnapshotUsage usage;
+    uint64_t checksum_difference = 0;
+  };
+  std::map<SnapshotNumber, Tally> tallies;
+  for (const auto& [id, snapshot] : tables.versions().snapshots()) {
+    tallies[id.number].recorded_usage.version_count += snapshot.usage.version_count;
+    tallies[id.number].recorded_usage.extent_bytes += snapshot.usage.extent_bytes;
+  }
+  AuditSnapshotsReply reply;
+  const std::set hashes(request.hashes.begin(), request.hashes.end());
+  std::string previous_key;
+  co_await VisitRows(*version, [&] {
+    const SnapshotNumber number = GetVersionNumber(version->key());
+    const std::string_view key = GetVersionedKey(version->key());
+    // A version is the row of each snapshot after the row's previous version, up to its own.
+    const bool has_previous = !previous_key.empty() && GetVersionedKey(previous_key) == key;
+    const SnapshotNumber after = has_previous ? GetVersionNumber(previous_key) : SnapshotNumber{};
+    previous_key = version->key();
+    Tally& tally = tallies[number];
+    ++tally.usage.version_count;
+    tally.checksum_difference += ComputeCrc32c(key);
+    for (const ExtentRun& run : DecodeRuns(*version)) {
+      tally.usage.extent_bytes += uint64_t{run.count} * run.first.length;
+      if (!hashes.contains(run.first.hash)) continue;
+      for (auto user = tallies.upper_bound(after); user != tallies.upper_bound(number); ++user)
+        reply.chunk_users.try_emplace(user->first, ParseKeyPart<uint64_t>(key, kFirstPartOffset));
+    }
+  });
+  const size_t prefix_size = MakeChangePrefix({}).size();
+  co_await VisitRows(*change, [&] {
+    const SnapshotNumber number = GetVersionNumber(change->key().substr(0, prefix_size));
+    tallies[number].checksum_difference -= ComputeCrc32c(change->key().substr(prefix_size));
+  });
+  for (const auto& [number, tally] : tallies) {
+    if (tally.usage != tally.recorded_usage || tally.checksum_difference != 0)
+      reply.inconsistent_snapshots.push_back(number);
+  }
+  co_return reply;
 }
 
 Task<Result<std::vector<FoundEntry>>> AuditSource::Handle(FindEntriesRequest request) {

@@ -18,6 +18,7 @@ class AuditSource {
 
   Task<Result<PullDeltasReply>> Handle(PullRecountRequest request);
   Task<Result<std::vector<InodeId>>> Handle(FindChunkUsersRequest request);
+  Task<Result<AuditSnapshotsReply>> Handle(AuditSnapshotsRequest request);
   Task<Result<std::vector<FoundEntry>>> Handle(FindEntriesRequest request);
   Task<Result<std::vector<DirectorySummary>>> Handle(ListDirectoriesRequest request);
 

@@ -59,6 +59,13 @@ Task<Status> Coordinator::RunTransaction(BeginCommand begin,
   co_return status;
 }
 
+bool Coordinator::HasUndeliveredCommit() const {
+  return std::ranges::any_of(active_numbers_, [this](uint64_t number) {
+    const auto transaction = context_.tables.Find<Transaction>(MakeKey(kTransactionTag, number));
+    return transaction && transaction->decision == Decision::kCommit;
+  });
+}
+
 Task<Decision> Coordinator::Decide(uint64_t number, Decision decision) {
   const DecideCommand command{{context_.replica.GetShardId(), number}, decision};
   while (true) {

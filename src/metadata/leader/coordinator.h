@@ -19,6 +19,8 @@ class Coordinator {
   // `directory_move`, if not null, is checked for a cycle before the decision.
   Task<Status> RunTransaction(BeginCommand begin, const std::map<ShardId, Steps>& remote_steps,
                               const RenameOperation* directory_move);
+  // True while a participant may lack a commit decision that this shard has applied.
+  bool HasUndeliveredCommit() const;
 
  private:
   // Returns the decision in force, and delivers it in the background.

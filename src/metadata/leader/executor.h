@@ -21,6 +21,7 @@ class Executor {
   Task<Result<ExecuteReply>> Handle(ExecuteRequest request);
   Task<Result<EmptyReply>> Handle(VoteRequest request);
   Task<Result<EmptyReply>> Handle(RepairRequest request);
+  const Coordinator& coordinator() const { return coordinator_; }
 
  private:
   struct SerialRange {

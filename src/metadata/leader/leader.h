@@ -1,12 +1,14 @@
 #pragma once
 
 #include "metadata/leader/audit_source.h"
+#include "metadata/leader/cut_service.h"
 #include "metadata/leader/executor.h"
 #include "metadata/leader/presence_monitor.h"
 #include "metadata/leader/read_service.h"
 #include "metadata/leader/reaper.h"
 #include "metadata/leader/rechunker.h"
 #include "metadata/leader/sealed_run.h"
+#include "metadata/leader/snapshot_read_service.h"
 #include "metadata/state/file_locks.h"
 #include "protocol/upgrade.h"
 #include "rpc/rate_limiter.h"
@@ -40,6 +42,10 @@ class Leader {
       co_return co_await rechunker_.Handle(std::move(request));
     } else if constexpr (requires { audit_source_.Handle(request); }) {
       co_return co_await audit_source_.Handle(std::move(request));
+    } else if constexpr (requires { cuts_.Handle(request); }) {
+      co_return co_await cuts_.Handle(std::move(request));
+    } else if constexpr (requires { snapshot_reads_.Handle(request); }) {
+      co_return co_await snapshot_reads_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await RegisterMount({request, caller});
     } else if constexpr (std::is_same_v<Request, ListOtherMountsRequest>) {
@@ -91,6 +97,8 @@ class Leader {
   SealedRun& sealed_run_;
   Rechunker rechunker_;
   AuditSource audit_source_;
+  CutService cuts_{context_, executor_.coordinator()};
+  SnapshotReadService snapshot_reads_{context_};
   TaskScope scope_;
 };
 

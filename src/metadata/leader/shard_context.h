@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "io/environment.h"
+#include "metadata/leader/cut_gate.h"
 #include "metadata/state/commands.h"
 #include "node_status/node_status_cache.h"
 #include "raft/state_machine.h"
@@ -23,6 +24,7 @@ struct ShardContext {
   IntentTable& intents;
   std::string spill_directory;
   mutable bool has_advanced_counters = false;  // In the current term.
+  mutable CutGate cut_gate;
 
   ShardId GetShardOf(InodeId inode) const {
     return router.GetShardMap()->GetMetadataShard(inode).id;
@@ -37,6 +39,8 @@ struct ShardContext {
       const TimePoint now = GetTime();
       co_await SleepUntil(now + kBusyBatchInterval - (now.time_since_epoch() % kBusyBatchInterval));
     }
+    // Nothing may suspend between this wait and the append.
+    while (cut_gate.IsDelayed(command)) co_await cut_gate.WaitForChange();
     if (!has_advanced_counters && !std::is_same_v<CommandType, StartTermCommand> &&
         !std::is_same_v<CommandType, SetLevelsCommand>) {
       // Awaiting an appended entry would let later commands overtake this one.

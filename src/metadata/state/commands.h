@@ -213,12 +213,45 @@ void QueueRepairs(Tables& tables, const Steps& steps);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const EndRepairCommand& command);
 
+// Snapshots (snapshot_commands.cc). See the requests of protocol/snapshot_cut.h.
+
+struct BeginCutCommand {
+  SnapshotNumber number;
+};
+
+struct CutCommand {
+  SnapshotNumber number;
+  std::vector<ProjectId> projects;
+};
+
+// Returns true unless the cut is violated.
+struct EndCutCommand {
+  SnapshotNumber number;
+};
+
+// Ends the reads of the snapshot, and aborts its cut if that is unfinished.
+struct DeleteSnapshotCommand {
+  SnapshotId snapshot;
+};
+
+// Does a bounded part of the deletion. Returns whether that is complete.
+struct MergeVersionsCommand {
+  SnapshotId snapshot;
+};
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const BeginCutCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command);
+Result<bool> ApplyCommand(ShardState& state, const EndCutCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const DeleteSnapshotCommand& command);
+Result<bool> ApplyCommand(ShardState& state, const MergeVersionsCommand& command);
+
 using Command =
     std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
                  ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
                  ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
                  RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
                  RepairRequest, EndRepairCommand, MarkSharingCommand, AdvanceCountersCommand,
-                 DropRetainedFilesRequest, SetLevelsCommand>;
+                 DropRetainedFilesRequest, SetLevelsCommand, BeginCutCommand, CutCommand,
+                 EndCutCommand, DeleteSnapshotCommand, MergeVersionsCommand>;
 
 }  // namespace hivefs::metadata

@@ -244,28 +244,55 @@ bool HasHoles(const RangeUpdate& update) {
 
 }  // namespace
 
-GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
-  GetExtentsReply reply{
-      inode.content_version, inode.attributes.size, {}, kMaxFileSize, inode.owner.generation};
-  const auto collect_extents = [&](const Page& page) {
-    for (const Extent& extent : page) {
-      if (extent.GetEnd() <= offset) continue;
-      if (reply.extents.size() == max_count) {
-        reply.end_offset = std::min(reply.end_offset, extent.file_offset);
-        return false;
-      }
-      reply.extents.push_back(extent);
+ExtentCollector::ExtentCollector(const Inode& inode, uint64_t offset, size_t max_count)
+    : offset_(offset),
+      max_count_(max_count),
+      reply_{
+          inode.content_version, inode.attributes.size, {}, kMaxFileSize, inode.owner.generation} {
+  if (inode.has_extent_pages) return;
+  for (const Extent& extent : inode.inline_extents) AddExtent(extent);
+}
+
+bool ExtentCollector::AddPage(const ExtentPage& page) {
+  for (ExtentRun run : page) {
+    for (; run.count > 0; --run.count, run.first.file_offset += run.first.length) {
+      if (!AddExtent(run.first)) return false;
     }
-    return true;
-  };
-  if (!inode.has_extent_pages) {
-    collect_extents(inode.inline_extents);
-    return reply;
   }
+  return true;
+}
+
+bool ExtentCollector::AddExtent(const Extent& extent) {
+  if (extent.GetEnd() <= offset_) return true;
+  if (reply_.extents.size() == max_count_) {
+    reply_.end_offset = std::min(reply_.end_offset, extent.file_offset);
+    return false;
+  }
+  reply_.extents.push_back(extent);
+  return true;
+}
+
+std::vector<std::pair<std::string, std::string>> ListPageKeyRanges(const Inode& inode,
+                                                                   uint64_t offset) {
+  std::vector<std::pair<std::string, std::string>> ranges;
+  if (!inode.has_extent_pages) return ranges;
   for (const Segment& segment : ListSegments(inode)) {
-    ScanPages(tables, inode.id, segment, offset, collect_extents);
+    const uint64_t begin = std::max(offset, segment.begin);
+    if (begin >= segment.end) continue;
+    ranges.emplace_back(MakePageKey(inode.id, segment, begin + 1),
+                        MakePageKey(inode.id, segment, segment.end + 1));
   }
-  return reply;
+  return ranges;
+}
+
+GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
+  ExtentCollector collector(inode, offset, max_count);
+  for (const auto& [begin, end] : ListPageKeyRanges(inode, offset)) {
+    tables.Scan<ExtentPage>(begin, end, [&](std::string_view /*key*/, const ExtentPage& page) {
+      return collector.AddPage(page);
+    });
+  }
+  return collector.TakeReply();
 }
 
 void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {

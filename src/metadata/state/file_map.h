@@ -7,6 +7,27 @@
 
 namespace hivefs::metadata {
 
+// Builds the reply to a GetExtentsRequest from the inode and its pages, in file order.
+class ExtentCollector {
+ public:
+  ExtentCollector(const Inode& inode, uint64_t offset, size_t max_count);
+
+  // Returns false if the reply is complete.
+  bool AddPage(const ExtentPage& page);
+  GetExtentsReply TakeReply() { return std::move(reply_); }
+
+ private:
+  bool AddExtent(const Extent& extent);
+
+  const uint64_t offset_;
+  const size_t max_count_;
+  GetExtentsReply reply_;
+};
+
+// Returns the key ranges [first, second) of the pages of `inode` that end after `offset`.
+std::vector<std::pair<std::string, std::string>> ListPageKeyRanges(const Inode& inode,
+                                                                   uint64_t offset);
+
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count);
 
 // The pages of a long hole are only detached, which bounds the work of one command. If they and the

@@ -1,7 +1,7 @@
 #include "metadata/state/row_normalization.h"
 
 #include "base/codec.h"
-#include "metadata/state/schema.h"
+#include "metadata/state/row_versions.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -32,6 +32,24 @@ Result<std::string> ReencodeRow(std::string_view key, size_t part_count, std::st
     RemoveMessages(value);
     return EncodeToString(value);
   }
+}
+
+// A version is found by its key's prefix, so the key of its row must have the exact length.
+Status CheckVersionedKey(std::string_view key) {
+  const size_t part_count = key.starts_with(kInodeTag) ? 1 : key.starts_with(kEntryTag) ? 2 : 3;
+  if (IsVersionedKey(key) && key.size() == kFirstPartOffset + (part_count * sizeof(uint64_t)))
+    return {};
+  return MakeError(ErrorCode::kCorruption, "the key names no inode, entry or extent page");
+}
+
+Result<std::string> NormalizeSnapshotRow(std::string_view key, std::string_view value) {
+  const size_t prefix_size = MakeChangePrefix({}).size();
+  if (key.size() < prefix_size) return MakeError(ErrorCode::kCorruption, "the key is too short");
+  if (key.front() == kSnapshotTag) return ReencodeRow<StoredSnapshot>(key, 1, value);
+  const bool is_version = key.front() == kVersionTag;
+  HIVEFS_TRY(CheckVersionedKey(is_version ? GetVersionedKey(key) : key.substr(prefix_size)));
+  if (is_version && !value.empty()) return NormalizeRow(GetVersionedKey(key), value);
+  return std::string(value);
 }
 
 }  // namespace
@@ -81,6 +99,12 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<InodeId>(key, 2, value);
     case kExtentTag:
       return ReencodeRow<ExtentPage>(key, 3, value);
+    case kCutTag:
+      return ReencodeRow<CutState>(key, 0, value);
+    case kChangeTag:
+    case kSnapshotTag:
+    case kVersionTag:
+      return NormalizeSnapshotRow(key, value);
     default:
       return std::string(value);
   }

@@ -34,6 +34,12 @@ inline constexpr char kExportTag = 'W';       // journal, the export's journal -
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 inline constexpr char kOvercountTag = 'Y';    // As kGarbageTag -> nothing; see file_map.h
 
+// Snapshots (row_versions.h). A row key is one of kInodeTag, kEntryTag or kExtentTag.
+inline constexpr char kChangeTag = 'c';    // project, snapshot number, row key -> nothing
+inline constexpr char kSnapshotTag = 'p';  // project, snapshot number -> StoredSnapshot
+inline constexpr char kCutTag = 's';       // -> CutState
+inline constexpr char kVersionTag = 'v';  // row key, snapshot number -> value, or nothing if absent
+
 // The key offsets of parts of 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
 inline constexpr size_t kSecondPartOffset = 9;

@@ -71,9 +71,11 @@ void Tables::Reload() {
   // Only a damaged store has an unallocated inode, which fsck must be able to read.
   if (!ListInodes(MakeKey(kInodeTag), max_inode_, 1).empty()) max_inode_ = {UINT64_MAX};
   journal_cache_.clear();
+  versions_.Reload();
 }
 
 void Tables::EndCommand() {
+  versions_.EndCommand();
   NetDeltas(deltas_);
   if (!deltas_.empty()) {
     Put(MakeKey(kDeltaTag, outbox().end++), deltas_);

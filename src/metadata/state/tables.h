@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/key.h"
+#include "metadata/state/row_versions.h"
 #include "metadata/state/schema.h"
 #include "raft/state_machine.h"
 
@@ -12,11 +13,17 @@ namespace hivefs::metadata {
 // Sorts `deltas` by hash, sums those of equal hashes and drops zeros.
 void NetDeltas(std::vector<ReferenceDelta>& deltas);
 
-// Typed access to a shard's replicated state. It keeps the secondary indexes, the statistics and
-// the reference outbox in step. Writes happen only between BeginCommand and EndCommand.
+// Typed access to a shard's replicated state. It keeps the secondary indexes, the statistics, the
+// snapshots' versions and the reference outbox in step. Writes happen only between BeginCommand and
+// EndCommand.
 class Tables {
  public:
-  explicit Tables(ShardStore& store) : store_(store) { Reload(); }
+  explicit Tables(ShardStore& store)
+      : store_(store), versions_(store, std::bind_front(&Tables::AddReference, this)) {
+    Reload();
+  }
+  Tables(const Tables&) = delete;
+  Tables& operator=(const Tables&) = delete;
 
   void Reload();
   void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
@@ -40,6 +47,7 @@ class Tables {
   }
   template <typename Value>
   void Put(std::string_view key, const Value& value) {
+    versions_.PrepareWrite(kRootProject, key, /*is_deletion=*/false);
     store_.Put(key, EncodeToString(value));
   }
   // For a short-lived row. `key` must be absent.
@@ -48,7 +56,11 @@ class Tables {
     store_.MarkAbsent(key);
     Put(key, value);
   }
-  void Delete(std::string_view key) { store_.Delete(key); }
+  void Delete(std::string_view key) {
+    versions_.PrepareWrite(kRootProject, key, /*is_deletion=*/true);
+    store_.Delete(key);
+  }
+  RowVersions& versions() { return versions_; }
 
   // Calls `visitor(key, value)` for [begin, end) until it returns false.
   template <typename Value, typename Visitor>
@@ -131,6 +143,7 @@ class Tables {
   void UncacheInode(InodeId id);
 
   ShardStore& store_;
+  RowVersions versions_;
   uint64_t log_index_ = 0;
   std::array<uint64_t, kGroupVersionCount> group_versions_{};
   ShardSummary summary_;

@@ -92,7 +92,11 @@ Result<Transaction> ApplyCommand(ShardState& state, const DecideCommand& command
                        CheckUnanswered(state.tables, transaction->request).ok();
   transaction->decision = commits ? Decision::kCommit : Decision::kAbort;
   state.intents.Resolve(command.transaction, transaction->decision);
-  if (commits) StoreOutcome(state.tables, transaction->request, transaction->outcome);
+  if (commits) {
+    StoreOutcome(state.tables, transaction->request, transaction->outcome);
+    state.tables.versions().ViolateCut(CutPhase::kDraining);
+    state.tables.versions().ViolateCut(CutPhase::kHolding);
+  }
   state.tables.Put(key, *transaction);
   return *transaction;
 }

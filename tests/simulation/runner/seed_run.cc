@@ -171,6 +171,11 @@ class SeedRun {
             kind.create(context_, fmt::format("/{}{}", kind.name, workloads_.size())));
       }
     }
+    // The workload of a full pool needs its removals to free space.
+    if (kind_ != SeedKind::kFullPool && random_.GenerateBool(0.25)) {
+      workloads_.push_back(CreateSnapshotWorkload(context_, "/snapshot",
+                                                  /*has_writers=*/kind_ == SeedKind::kGeneral));
+    }
   }
 
   Task<Status> CreateFiles() {
@@ -300,11 +305,19 @@ class SeedRun {
     if (const uint64_t count = audit.findings.unsettled_chunks; count > 0) {
       co_return MakeError(ErrorCode::kCorruption, "{} chunks have a copy on a non-holder", count);
     }
+    if (!audit.snapshots.problems.empty())
+      co_return Status(ErrorCode::kCorruption, audit.snapshots.problems.front());
     if (audit.findings.IsClean()) co_return Status();
     co_return Status(ErrorCode::kCorruption, DescribeFindings(audit.findings));
   }
 
   Task<Status> RemoveAllFiles() {
+    const SnapshotSurvey survey =
+        HIVEFS_CO_TRY(co_await SurveySnapshots(cluster_.router(), kRootProject, std::nullopt));
+    for (const SurveyedSnapshot& snapshot : survey.snapshots) {
+      HIVEFS_CO_TRY(
+          co_await cluster_.router().Call(kControlShard, RemoveSnapshotRequest{snapshot.info.id}));
+    }
     HIVEFS_CO_TRY(co_await cluster_.hosts().back().RunApplication([](SimulatedMount& mount)
                                                                       -> Task<Status> {
       HIVEFS_CO_TRY(co_await mount.RemoveChildren("/"));

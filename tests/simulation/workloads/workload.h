@@ -151,6 +151,9 @@ std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::s
 std::unique_ptr<Workload> CreateExportWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateFullPoolWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
+// The writers of `has_writers` need journals that lose nothing.
+std::unique_ptr<Workload> CreateSnapshotWorkload(WorkloadContext& context, std::string directory,
+                                                 bool has_writers);
 
 void LogStep(const std::string& step);
 // Returns the size and a checksum.

@@ -1,0 +1,165 @@
+#include "admin/snapshots.h"
+#include "cli/pool_command.h"
+#include "cli/progress.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kSnapshotSurveyTimeout = 5s;
+
+struct SnapshotArguments {
+  std::string config_path;
+  std::string name;
+  std::vector<std::string> names;
+  std::optional<std::string> rules;
+  bool is_strict = false;
+  bool clears_schedule = false;
+  bool use_json = false;
+};
+
+template <typename Request>
+Task<Result<typename Request::Reply>> CallControlLeader(ShardRouter& router, Request request) {
+  return router.Call(kControlShard, request, GetTime() + kCommandTimeout);
+}
+
+Task<Status> RunSnapshotCreate(ShardRouter& router, const SnapshotArguments& arguments) {
+  HIVEFS_CO_TRY(ValidateSnapshotName(arguments.name));
+  HIVEFS_CO_TRY(co_await RequireSnapshotLevels(router));
+  const CreateSnapshotRequest request{kRootProject, arguments.name, GenerateRandom(),
+                                      arguments.is_strict};
+  SnapshotInfo snapshot;
+  HIVEFS_CO_TRY(
+      co_await RunWithProgress(router, std::nullopt, [&](StepCallback report_step) -> Task<Status> {
+        report_step("taking the snapshot");
+        snapshot = HIVEFS_CO_TRY(co_await router.Call(kControlShard, request));
+        co_return Status();
+      }));
+  if (arguments.use_json) {
+    fmt::print("{}", FormatJson(ConvertSnapshotToJson(snapshot)));
+    co_return Status();
+  }
+  fmt::print("Created snapshot {0}. Each mount shows it as .snapshots/{0}.\n", snapshot.name);
+  if (!snapshot.lacking_hosts.empty()) {
+    fmt::print("These hosts did not confirm it, so it has their files as last committed:\n  {}\n",
+               fmt::join(ListLackingHostNames(snapshot), "\n  "));
+  }
+  co_return Status();
+}
+
+Task<Status> RunSnapshotList(ShardRouter& router, const SnapshotArguments& arguments) {
+  const SnapshotSurvey survey =
+      HIVEFS_CO_TRY(co_await SurveySnapshots(router, kRootProject, kSnapshotSurveyTimeout));
+  const std::string schedule = FormatSnapshotSchedule(survey.schedule);
+  if (arguments.use_json) {
+    fmt::print("{}", FormatJson({{"snapshots", ConvertSnapshotsToJson(survey)},
+                                 {"schedule", schedule},
+                                 {"schedule_error", survey.schedule_error}}));
+    co_return Status();
+  }
+  fmt::print("{}", survey.snapshots.empty() ? "No snapshots.\n" : FormatSnapshotTable(survey));
+  if (!schedule.empty()) fmt::print("\nSchedule: {}\n", schedule);
+  if (!survey.schedule_error.empty())
+    fmt::print("The last scheduled snapshot has failed: {}\n", survey.schedule_error);
+  co_return Status();
+}
+
+// Fails unless all `names` exist, so that a mistyped one changes nothing.
+Task<Result<std::vector<SnapshotInfo>>> FindSnapshots(ShardRouter& router,
+                                                      const std::vector<std::string>& names) {
+  HIVEFS_CO_TRY(co_await RequireSnapshotLevels(router));
+  const SnapshotSurvey survey =
+      HIVEFS_CO_TRY(co_await SurveySnapshots(router, kRootProject, kSnapshotSurveyTimeout));
+  std::vector<SnapshotInfo> snapshots;
+  for (const std::string& name : names) {
+    const auto found = std::ranges::find_if(survey.snapshots, [&](const SurveyedSnapshot& other) {
+      return other.info.name == name && other.info.state != SnapshotState::kDeleting;
+    });
+    if (found == survey.snapshots.end()) {
+      co_return MakeError(ErrorCode::kNotFound,
+                          "snapshot {:?} does not exist; `hivefs snapshot list` shows the names",
+                          name);
+    }
+    snapshots.push_back(found->info);
+  }
+  co_return snapshots;
+}
+
+Task<Status> RunSnapshotRemove(ShardRouter& router, const SnapshotArguments& arguments) {
+  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments.names));
+  for (const SnapshotInfo& snapshot : snapshots) {
+    HIVEFS_CO_TRY(co_await CallControlLeader(router, RemoveSnapshotRequest{snapshot.id}));
+    fmt::print("Removed snapshot {}.\n", snapshot.name);
+  }
+  fmt::print("Garbage collection frees the space; `hivefs gc --wait` runs it now.\n");
+  co_return Status();
+}
+
+template <bool kIsHeld>
+Task<Status> RunSnapshotHold(ShardRouter& router, const SnapshotArguments& arguments) {
+  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments.names));
+  for (const SnapshotInfo& snapshot : snapshots) {
+    HIVEFS_CO_TRY(co_await CallControlLeader(router, HoldSnapshotRequest{snapshot.id, kIsHeld}));
+    fmt::print("Snapshot {} is {}.\n", snapshot.name, kIsHeld ? "held" : "released");
+  }
+  co_return Status();
+}
+
+Task<Status> RunSnapshotSchedule(ShardRouter& router, const SnapshotArguments& arguments) {
+  SnapshotSchedule schedule;
+  if (arguments.rules) schedule = HIVEFS_CO_TRY(ParseSnapshotSchedule(*arguments.rules));
+  HIVEFS_CO_TRY(co_await RequireSnapshotLevels(router));
+  if (arguments.rules || arguments.clears_schedule) {
+    const SetSnapshotScheduleRequest request{kRootProject, schedule};
+    HIVEFS_CO_TRY(co_await CallControlLeader(router, request));
+  } else {
+    schedule = HIVEFS_CO_TRY(co_await CallControlLeader(router, ListSnapshotsRequest{})).schedule;
+  }
+  const std::string text = FormatSnapshotSchedule(schedule);
+  fmt::print("{}", arguments.use_json
+                       ? FormatJson({{"schedule", text}})
+                       : fmt::format("Schedule: {}\n", text.empty() ? "none" : text));
+  co_return Status();
+}
+
+void AddSnapshotCommand(CLI::App& program) {
+  CLI::App& snapshot =
+      AddCommand(program, "snapshot", "Keep read-only copies of the filesystem", "create monday");
+  snapshot.require_subcommand(1);
+
+  CLI::App& create = AddCommand(
+      snapshot, "create", "Take a snapshot, which each mount shows as .snapshots/NAME", "monday");
+  SnapshotArguments& creation = SetPoolAction(create, RunSnapshotCreate);
+  create.add_option("NAME", creation.name, "Letters, digits and any of . _ - : + @")->required();
+  create.add_flag("--strict", creation.is_strict,
+                  "Fail if the snapshot would lack the uncommitted files of a host");
+  AddJsonFlag(create, creation.use_json);
+
+  CLI::App& list = AddCommand(
+      snapshot, "list", "Show the snapshots, their space, and the hosts that they lack", "--json");
+  AddJsonFlag(list, SetPoolAction(list, RunSnapshotList).use_json);
+
+  const auto add_change = [&](const std::string& name, const std::string& description,
+                              auto action) {
+    CLI::App& command = AddCommand(snapshot, name, description, "monday");
+    command.add_option("NAME", SetPoolAction(command, action).names, "The snapshots")->required();
+  };
+  add_change("remove", "Delete snapshots", RunSnapshotRemove);
+  add_change("hold", "Protect snapshots from `remove` and from expiry", RunSnapshotHold<true>);
+  add_change("release", "End the hold on snapshots", RunSnapshotHold<false>);
+
+  CLI::App& schedule = AddCommand(snapshot, "schedule", "Show or set the periodic snapshots",
+                                  "--keep 15m:8,1h:24,1d:14");
+  SnapshotArguments& scheduling = SetPoolAction(schedule, RunSnapshotSchedule);
+  CLI::Option* keep = schedule.add_option(
+      "--keep", scheduling.rules,
+      "Rules INTERVAL:COUNT: take a snapshot in each interval, and keep the newest COUNT");
+  schedule
+      .add_flag("--clear", scheduling.clears_schedule, "End the schedule, and keep its snapshots")
+      ->excludes(keep);
+  AddJsonFlag(schedule, scheduling.use_json);
+}
+
+const CommandRegistration kSnapshotRegistration(AddSnapshotCommand);
+
+}  // namespace
+}  // namespace hivefs

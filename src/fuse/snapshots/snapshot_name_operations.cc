@@ -1,0 +1,230 @@
+// Requests on the names and attributes of snapshots.
+
+#include "client/snapshots/snapshot_reader.h"
+#include "fuse/snapshots/snapshot_operations.h"
+#include "fuse/transport/listing_reply.h"
+
+namespace hivefs {
+namespace {
+
+using InodePointer = SnapshotReader::InodePointer;
+
+constexpr KernelNodeId kListNode = SnapshotNodeTable::kListNode;
+constexpr double kImmutableTimeoutSeconds = 86400;
+constexpr double kListTimeoutSeconds = 1;
+// FUSE has one st_dev, and cp refuses to restore a file onto one with the same inode number.
+constexpr int kIndexShift = 55;
+static_assert(kMaxSnapshotIndex >> (64 - kIndexShift) == 0);
+constexpr uint64_t kListInodeNumber = (uint64_t{1} << kIndexShift) - 1;
+constexpr uint64_t kDotCookie = 1;
+constexpr uint64_t kDotDotCookie = 2;
+
+uint64_t GetInodeNumber(const SnapshotInode& location) {
+  return (uint64_t{location.index} << kIndexShift) | location.inode.value;
+}
+
+struct stat MakeSnapshotStat(const SnapshotInode& location, const Inode& inode) {
+  return ConvertToStat({{GetInodeNumber(location)}, inode.attributes});
+}
+
+// A link count of 1 tells tree walkers that the number of subdirectories is unknown.
+struct stat MakeListStat(FuseRequest& request) {
+  const Timestamp now = request.context().environment.GetWallTime();
+  return ConvertToStat({{kListInodeNumber},
+                        {.mode = S_IFDIR | 0555,
+                         .link_count = 1,
+                         .access_time = now,
+                         .modify_time = now,
+                         .change_time = now}});
+}
+
+// Counts a lookup of `inode`, which is in the snapshot of `location`.
+fuse_entry_param GrantSnapshotEntry(FuseRequest& request, SnapshotInode location,
+                                    const Inode& inode) {
+  location.inode = inode.id;
+  return {.ino = request.context().snapshot_nodes.AddLookup(location).value,
+          .attr = MakeSnapshotStat(location, inode),
+          .attr_timeout = kImmutableTimeoutSeconds,
+          .entry_timeout = kImmutableTimeoutSeconds};
+}
+
+void SendSnapshotEntry(FuseRequest& request, const fuse_entry_param& entry) {
+  if (!request.SendReply(fuse_reply_entry, &entry))
+    request.context().snapshot_nodes.RemoveLookups({entry.ino}, 1);
+}
+
+Task<Result<InodePointer>> ReadSnapshotInode(FuseRequest& request) {
+  static const auto kListInode = std::make_shared<const Inode>();
+  if (request.node() == kListNode) co_return kListInode;
+  const SnapshotInode location = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  co_return co_await request.filesystem().GetSnapshotReader().GetInode(location.snapshot,
+                                                                       location.inode);
+}
+
+Task<Status> LookUpSnapshotRoot(FuseRequest& request, std::string name) {
+  SnapshotReader& reader = request.filesystem().GetSnapshotReader();
+  const auto [snapshots, expiry] = HIVEFS_CO_TRY(co_await reader.ListSnapshots(kRootProject));
+  const auto found = std::ranges::find(snapshots, name, &NamedSnapshot::name);
+  if (found == snapshots.end()) co_return Status::FromErrno(ENOENT);
+  const InodePointer root = HIVEFS_CO_TRY(co_await reader.GetInode(found->id, kRootInode));
+  fuse_entry_param entry = GrantSnapshotEntry(request, {found->id, found->index}, *root);
+  entry.entry_timeout = std::max(0.0, std::chrono::duration<double>(expiry - GetTime()).count());
+  SendSnapshotEntry(request, entry);
+  co_return Status();
+}
+
+Task<Status> HandleSnapshotLookup(FuseRequest& request, std::string name) {
+  if (request.node() == kListNode) co_return co_await LookUpSnapshotRoot(request, std::move(name));
+  const SnapshotInode directory = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  const InodePointer inode = HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().Lookup(
+      directory.snapshot, directory.inode, std::move(name)));
+  SendSnapshotEntry(request, inode ? GrantSnapshotEntry(request, directory, *inode)
+                                   : fuse_entry_param{.entry_timeout = kImmutableTimeoutSeconds});
+  co_return Status();
+}
+
+void ForgetSnapshotNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+  FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
+  context.snapshot_nodes.RemoveLookups({node}, lookup_count);
+  fuse_reply_none(request);
+}
+
+Task<Status> HandleSnapshotAttributes(FuseRequest& request, FuseFile /*file*/) {
+  if (request.node() == kListNode) {
+    const struct stat attributes = MakeListStat(request);
+    request.SendReply(fuse_reply_attr, &attributes, kListTimeoutSeconds);
+    co_return Status();
+  }
+  const SnapshotInode location = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+  const struct stat attributes = MakeSnapshotStat(location, *inode);
+  request.SendReply(fuse_reply_attr, &attributes, kImmutableTimeoutSeconds);
+  co_return Status();
+}
+
+Task<Status> HandleSnapshotSymlink(FuseRequest& request) {
+  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+  request.SendReply(fuse_reply_readlink, inode->symlink_target.c_str());
+  co_return Status();
+}
+
+Task<Status> HandleSnapshotXattr(FuseRequest& request, std::string name, size_t capacity) {
+  if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
+  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+  const auto found = inode->xattrs.find(name);
+  if (found == inode->xattrs.end()) co_return Status::FromErrno(ENODATA);
+  co_return ReplyXattrBytes(request, found->second, capacity);
+}
+
+Task<Status> HandleSnapshotXattrList(FuseRequest& request, size_t capacity) {
+  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+  std::vector<std::string> names;
+  for (const auto& [name, value] : inode->xattrs) names.push_back(name);
+  co_return ReplyXattrNames(request, names, capacity);
+}
+
+// The entries of a listing have the inode numbers that the kernel shows.
+using Listing = std::vector<DirectoryEntry>;
+
+Listing ListDotNames(uint64_t cookie, uint64_t own_number, uint64_t parent_number) {
+  Listing entries;
+  if (cookie < kDotCookie) entries.push_back({".", {own_number}, S_IFDIR, kDotCookie});
+  if (cookie < kDotDotCookie) entries.push_back({"..", {parent_number}, S_IFDIR, kDotDotCookie});
+  return entries;
+}
+
+Task<Result<Listing>> ListSnapshotRoots(FuseRequest& request, uint64_t cookie) {
+  const auto names =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().ListSnapshots(kRootProject));
+  Listing entries = ListDotNames(cookie, kListInodeNumber, kRootInode.value);
+  for (const auto& [name, id, index] : names.snapshots) {
+    const uint64_t position = id.number.value + kDotDotCookie;
+    if (position <= cookie) continue;
+    entries.push_back({name, {GetInodeNumber({id, index, kRootInode})}, S_IFDIR, position});
+  }
+  co_return entries;
+}
+
+Task<Result<Listing>> ListSnapshotDirectory(FuseRequest& request, SnapshotInode directory,
+                                            uint64_t cookie, size_t max_count) {
+  const auto get_number = [&](InodeId inode) {
+    return GetInodeNumber({directory.snapshot, directory.index, inode});
+  };
+  Listing entries;
+  if (cookie < kDotDotCookie) {
+    const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+    entries = ListDotNames(cookie, get_number(inode->id),
+                           inode->id == kRootInode ? kListInodeNumber : get_number(inode->parent));
+  }
+  Listing page = HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().ReadDirectory(
+      directory.snapshot, directory.inode, cookie, max_count));
+  for (DirectoryEntry& entry : page) {
+    entry.inode.value = get_number(entry.inode);
+    entries.push_back(std::move(entry));
+  }
+  co_return entries;
+}
+
+template <bool kWithAttributes>
+Task<Status> HandleSnapshotListing(FuseRequest& request, size_t size, uint64_t cookie,
+                                   FuseFile /*file*/) {
+  SnapshotInode directory;
+  Listing entries;
+  if (request.node() == kListNode) {
+    entries = HIVEFS_CO_TRY(co_await ListSnapshotRoots(request, cookie));
+  } else {
+    directory = HIVEFS_CO_TRY(GetSnapshotInode(request));
+    entries = HIVEFS_CO_TRY(co_await ListSnapshotDirectory(
+        request, directory, cookie, ListingReply::GetMaxEntryCount(size, kWithAttributes)));
+  }
+  ListingReply reply(size, kWithAttributes);
+  for (const DirectoryEntry& entry : entries) {
+    if (request.IsAnswered() || !reply.HasSpace(entry.name)) break;
+    reply.AddEntry(entry.name, entry.cookie,
+                   kWithAttributes && entry.view
+                       ? GrantSnapshotEntry(request, directory, entry.view->inode)
+                       : ListingReply::MakeBareEntry(entry.inode, entry.type));
+  }
+  request.SendReply(fuse_reply_buf, reply.data(), reply.size());
+  co_return Status();
+}
+
+}  // namespace
+
+void ReplySnapshotListEntry(FuseRequest& request) {
+  const fuse_entry_param entry{.ino = kListNode.value,
+                               .attr = MakeListStat(request),
+                               .attr_timeout = kListTimeoutSeconds,
+                               .entry_timeout = kListTimeoutSeconds};
+  request.SendReply(fuse_reply_entry, &entry);
+}
+
+Result<SnapshotInode> GetSnapshotInode(FuseRequest& request) {
+  if (const auto* node = request.context().snapshot_nodes.FindNode(request.node()))
+    return node->location;
+  return Status::FromErrno(request.node() == kListNode ? EISDIR : ESTALE);
+}
+
+void AddSnapshotNameOperations(fuse_lowlevel_ops& operations) {
+  operations.lookup = DispatchRequest<HandleSnapshotLookup>;
+  operations.forget = ForgetSnapshotNode;
+  operations.getattr = DispatchRequest<HandleSnapshotAttributes>;
+  operations.readlink = DispatchRequest<HandleSnapshotSymlink>;
+  operations.getxattr = DispatchRequest<HandleSnapshotXattr>;
+  operations.listxattr = DispatchRequest<HandleSnapshotXattrList>;
+  operations.readdir = DispatchRequest<HandleSnapshotListing<false>>;
+  operations.readdirplus = DispatchRequest<HandleSnapshotListing<true>>;
+  operations.setattr = DispatchSnapshotChange;
+  operations.setxattr = DispatchSnapshotChange;
+  operations.removexattr = DispatchSnapshotChange;
+  operations.mknod = DispatchSnapshotChange;
+  operations.mkdir = DispatchSnapshotChange;
+  operations.unlink = DispatchSnapshotChange;
+  operations.rmdir = DispatchSnapshotChange;
+  operations.rename = DispatchSnapshotChange;
+  operations.link = DispatchSnapshotChange;
+  operations.symlink = [](fuse_req_t request, const char* /*target*/, fuse_ino_t parent,
+                          const char* /*name*/) { DispatchSnapshotChange(request, parent); };
+}
+
+}  // namespace hivefs

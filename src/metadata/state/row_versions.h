@@ -1,0 +1,111 @@
+#pragma once
+
+// The earlier values of inodes, entries and extent pages, which snapshots retain
+// (models/snapshot_rows.pml). A row's first change after a snapshot saves its previous value as a
+// version, under that snapshot's number. In snapshot N, a row has the value of its first version
+// with a number of at least N, or else its live value. Each extent of a version is one reference to
+// its chunk.
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "metadata/state/schema.h"
+#include "protocol/snapshot_cut.h"
+#include "raft/state_machine.h"
+
+namespace hivefs::metadata {
+
+enum class CutPhase : uint8_t { kEnded, kDraining, kHolding, kAborted };
+
+// The shard's part in the latest cut.
+struct CutState {
+  SnapshotNumber number;
+  CutPhase phase = CutPhase::kEnded;
+  bool is_violated = false;  // See EndCutRequest.
+};
+
+struct StoredSnapshot {
+  SnapshotUsage usage;
+  bool is_deleting = false;
+  std::string next_merged_key;  // The deletion has merged the versions of all lower keys.
+};
+
+// The rows of a key range in one snapshot.
+struct SnapshotRange {
+  std::map<std::string, std::string> rows;
+  std::string end;  // `rows` is complete below this key.
+};
+
+constexpr bool IsVersionedKey(std::string_view key) {
+  return key.starts_with(kInodeTag) || key.starts_with(kEntryTag) || key.starts_with(kExtentTag);
+}
+// Returns the key of the row, given a key of kVersionTag that is longer than a snapshot number.
+std::string_view GetVersionedKey(std::string_view version_key);
+SnapshotNumber GetVersionNumber(std::string_view version_key);
+std::string MakeChangePrefix(SnapshotId snapshot);
+// Returns the extents in `value`, which is that of the versioned row `key`, or empty if absent.
+ExtentPage DecodeExtentRuns(std::string_view key, std::string_view value);
+
+class RowVersions {
+ public:
+  using ReferenceCounter = std::function<void(const ChunkHash& hash, int64_t delta)>;
+
+  RowVersions(ShardStore& store, ReferenceCounter add_reference)
+      : store_(store), add_reference_(std::move(add_reference)) {}
+
+  void Reload();
+  void EndCommand();
+
+  const CutState& cut() const { return cut_; }
+  void SetCut(CutState cut);
+  // Marks the cut as violated if it is in `phase`.
+  void ViolateCut(CutPhase phase);
+
+  const std::map<SnapshotId, StoredSnapshot>& snapshots() const { return snapshots_; }
+  bool IsRetained(SnapshotId snapshot) const;
+  // The number of `snapshot` exceeds all earlier ones.
+  void AddSnapshot(SnapshotId snapshot);
+  void BeginDeletion(SnapshotId snapshot);
+  // Does a bounded part of a deletion. Returns true once `snapshot` is gone.
+  bool ContinueDeletion(SnapshotId snapshot);
+
+  // Precedes each write to the store.
+  void PrepareWrite(ProjectId project, std::string_view key, bool is_deletion) {
+    if (!snapshots_.empty() && IsVersionedKey(key)) SaveVersion(project, key, is_deletion);
+  }
+  // Gives `key` another value than its live one in `snapshot`, which was just added. An empty
+  // `value` is an absent row.
+  void OverrideRow(SnapshotId snapshot, std::string_view key, const std::string& value);
+
+  // These two read a retained snapshot.
+  std::optional<std::string> FindRow(SnapshotNumber number, std::string_view key);
+  // Reads a non-empty prefix of [begin, end), with work in proportion to `max_count`.
+  SnapshotRange ReadRange(SnapshotNumber number, std::string_view begin, std::string_view end,
+                          size_t max_count);
+
+ private:
+  using Position = std::map<SnapshotId, StoredSnapshot>::iterator;
+
+  // Returns the newest retained snapshot of the project of `end` that precedes `end`, or end().
+  Position FindPreviousRetained(SnapshotId end);
+  // True if `key` has a version in a snapshot from `first` on that precedes `end`.
+  bool HasVersion(std::string_view key, Position first, SnapshotId end);
+  void SaveVersion(ProjectId project, std::string_view key, bool is_deletion);
+  // Returns the number of extent runs in the version.
+  size_t MergeVersion(Position snapshot, std::string_view key);
+  // Drops the version of `key` in `snapshot` if it is absent and the last, and the row is absent.
+  void DropRedundantVersion(Position snapshot, std::string_view key);
+  void PutVersion(Position snapshot, std::string_view key, const std::string& value);
+  size_t DeleteVersion(Position snapshot, std::string_view key, std::string_view value);
+  // `sign` is 1 or -1. Returns the number of extent runs in `value`.
+  size_t CountVersion(Position snapshot, std::string_view key, std::string_view value, int sign);
+
+  ShardStore& store_;
+  const ReferenceCounter add_reference_;
+  CutState cut_;
+  std::map<SnapshotId, StoredSnapshot> snapshots_;
+  std::set<SnapshotId> changed_snapshots_;  // By the current command.
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,88 @@
+// A shard's steps of a cut (models/snapshot_cut.pml), and the deletion of a snapshot.
+
+#include "metadata/state/commands.h"
+#include "metadata/state/incomplete_entries.h"
+
+namespace hivefs::metadata {
+namespace {
+
+Status MakeCutConflict(const CutState& cut, SnapshotNumber number) {
+  return {ErrorCode::kConflict,
+          fmt::format("cut {} is aborted or superseded; the latest is {}", number, cut.number),
+          cut.number.value};
+}
+
+// An incomplete entry becomes visible when a watermark advances, which changes none of its rows. So
+// the snapshot gets the rows that the removal of the entry would leave.
+void HideIncompleteEntries(Tables& tables, SnapshotId snapshot) {
+  for (const auto& [journal_id, journal] : tables.ListHostJournals()) {
+    if (journal.incomplete_files.empty()) continue;
+    for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal_id))) {
+      std::optional<Inode> inode = tables.FindInode(id);
+      if (!inode || inode->IsDirectory() || inode->attributes.link_count == 0) continue;
+      const std::optional<StoredEntry> entry = tables.FindEntry(inode->parent, inode->name);
+      if (!entry || entry->inode != id || !FindAwaitedJournal(tables, *entry)) continue;
+      tables.versions().OverrideRow(
+          snapshot, MakeKey(kEntryTag, inode->parent, GetEntryCookie(inode->name)), "");
+      --inode->attributes.link_count;
+      tables.versions().OverrideRow(snapshot, MakeKey(kInodeTag, id), EncodeToString(*inode));
+    }
+  }
+}
+
+}  // namespace
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const BeginCutCommand& command) {
+  RowVersions& versions = state.tables.versions();
+  if (command.number > versions.cut().number) {
+    versions.SetCut({command.number, CutPhase::kDraining});
+  } else if (command.number < versions.cut().number ||
+             versions.cut().phase != CutPhase::kDraining) {
+    return MakeCutConflict(versions.cut(), command.number);
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command) {
+  RowVersions& versions = state.tables.versions();
+  const CutState cut = versions.cut();
+  if (cut.number == command.number && cut.phase == CutPhase::kHolding) return EmptyReply{};
+  if (cut.number != command.number || cut.phase != CutPhase::kDraining) {
+    return MakeCutConflict(cut, command.number);
+  }
+  versions.SetCut({cut.number, CutPhase::kHolding, cut.is_violated});
+  for (const ProjectId project : command.projects) {
+    versions.AddSnapshot({project, cut.number});
+    if (project == kRootProject) HideIncompleteEntries(state.tables, {project, cut.number});
+  }
+  return EmptyReply{};
+}
+
+Result<bool> ApplyCommand(ShardState& state, const EndCutCommand& command) {
+  RowVersions& versions = state.tables.versions();
+  const CutState cut = versions.cut();
+  if (cut.number != command.number ||
+      (cut.phase != CutPhase::kHolding && cut.phase != CutPhase::kEnded)) {
+    return MakeCutConflict(cut, command.number);
+  }
+  versions.SetCut({cut.number, CutPhase::kEnded, cut.is_violated});
+  return !cut.is_violated;
+}
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const DeleteSnapshotCommand& command) {
+  RowVersions& versions = state.tables.versions();
+  const SnapshotNumber number = command.snapshot.number;
+  // A delayed step of the snapshot's cut must not retain it again.
+  if (number > versions.cut().number ||
+      (number == versions.cut().number && versions.cut().phase != CutPhase::kEnded)) {
+    versions.SetCut({number, CutPhase::kAborted});
+  }
+  versions.BeginDeletion(command.snapshot);
+  return EmptyReply{};
+}
+
+Result<bool> ApplyCommand(ShardState& state, const MergeVersionsCommand& command) {
+  return state.tables.versions().ContinueDeletion(command.snapshot);
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,128 @@
+#pragma once
+
+// Requests to the control leader about the pool's snapshots. All are idempotent. Those that change
+// anything need CheckSnapshotLevels to pass.
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "protocol/shard_map.h"
+#include "protocol/snapshot_id.h"
+
+namespace hivefs {
+
+inline constexpr size_t kMaxSnapshotCount = 256;  // Of one project.
+inline constexpr size_t kMaxRetentionRuleCount = 16;
+inline constexpr uint64_t kMaxRetentionIntervalSeconds = uint64_t{3660} * 86400;
+// A snapshot's index fills the 9 high bits of its inode numbers, and is never 0.
+inline constexpr uint32_t kMaxSnapshotIndex = 511;
+static_assert(kMaxSnapshotIndex > kMaxSnapshotCount);
+// A host may use a snapshot's name for this long after it sent its request. The name is given to no
+// other snapshot meanwhile.
+inline constexpr Duration kSnapshotNameLease = 1s;
+
+enum class SnapshotState : uint8_t { kCreating, kComplete, kDeleting };
+
+// A host whose uncommitted changes a snapshot may lack.
+struct LackingHost {
+  std::string name;
+  JournalId journal;
+};
+
+struct SnapshotInfo {
+  SnapshotId id;
+  std::string name;
+  SnapshotState state = SnapshotState::kCreating;
+  Timestamp create_time;
+  uint32_t index = 0;  // Unique among the project's complete snapshots.
+  uint64_t request_id = 0;
+  bool is_held = false;
+  std::vector<uint64_t> interval_seconds;  // Of the retention rules for which it was taken.
+  std::vector<LackingHost> lacking_hosts;  // Empty if the snapshot is exact.
+};
+
+// Takes a snapshot in each period of `interval_seconds`, and keeps the newest `keep_count`.
+struct RetentionRule {
+  uint64_t interval_seconds = 0;
+  uint32_t keep_count = 0;
+};
+using SnapshotSchedule = std::vector<RetentionRule>;
+
+// kFailedPrecondition below node level 1 or host level 1.
+Status CheckSnapshotLevels(const ShardMap& map);
+Status ValidateSnapshotName(std::string_view name);
+Status ValidateSnapshotSchedule(const SnapshotSchedule& schedule);
+
+// Returns once the snapshot is complete.
+struct CreateSnapshotRequest {
+  static constexpr Method kMethod{
+      .name = "control.CreateSnapshot", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = SnapshotInfo;
+
+  ProjectId project;
+  std::string name;
+  uint64_t request_id = 0;  // Random. A repeated request gets the snapshot of the first.
+  bool is_strict = false;   // Fails instead of listing a lacking host.
+};
+
+// Starts the deletion, also of a snapshot that only metadata shards know. RunGcRequest awaits it.
+struct RemoveSnapshotRequest {
+  static constexpr Method kMethod{
+      .name = "control.RemoveSnapshot", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = EmptyReply;
+
+  SnapshotId snapshot;
+};
+
+// Neither RemoveSnapshotRequest nor retention deletes a held snapshot.
+struct HoldSnapshotRequest {
+  static constexpr Method kMethod{
+      .name = "control.HoldSnapshot", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = EmptyReply;
+
+  SnapshotId snapshot;
+  bool is_held = false;
+};
+
+struct SetSnapshotScheduleRequest {
+  static constexpr Method kMethod{
+      .name = "control.SetSnapshotSchedule", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = EmptyReply;
+
+  ProjectId project;
+  SnapshotSchedule schedule;
+};
+
+struct ListSnapshotsReply {
+  std::vector<SnapshotInfo> snapshots;  // Oldest first.
+  SnapshotNumber last_number;
+  SnapshotSchedule schedule;
+  std::string schedule_error;  // Why the last scheduled snapshot has failed, if it has.
+};
+
+struct ListSnapshotsRequest {
+  static constexpr Method kMethod{
+      .name = "control.ListSnapshots", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = ListSnapshotsReply;
+
+  ProjectId project;
+};
+
+struct NamedSnapshot {
+  std::string name;
+  SnapshotId id;
+  uint32_t index = 0;
+};
+
+// For hosts: the complete snapshots, oldest first.
+struct ListSnapshotNamesRequest {
+  static constexpr Method kMethod{
+      .name = "control.ListSnapshotNames", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  using Reply = std::vector<NamedSnapshot>;
+
+  ProjectId project;
+};
+
+}  // namespace hivefs

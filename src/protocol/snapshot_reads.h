@@ -1,0 +1,58 @@
+#pragma once
+
+// Reads of a snapshot, from hosts to metadata shards. A reply never changes, so it needs no lease
+// and no recall. A shard that does not retain the snapshot answers kNotFound.
+//
+// The inodes of these replies have no owner and no unfinished append.
+
+#include "protocol/metadata.h"
+#include "protocol/snapshot_id.h"
+
+namespace hivefs {
+
+struct GetSnapshotInodeRequest {
+  static constexpr Method kMethod{
+      .name = "metadata.GetSnapshotInode", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  using Reply = Inode;
+
+  SnapshotId snapshot;
+  InodeId inode;
+};
+
+// Returns nullopt if the name is absent.
+struct SnapshotLookupRequest {
+  static constexpr Method kMethod{
+      .name = "metadata.SnapshotLookup", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  using Reply = std::optional<DirectoryEntry>;
+
+  SnapshotId snapshot;
+  InodeId directory;
+  std::string name;
+};
+
+struct ReadSnapshotDirectoryReply {
+  std::vector<DirectoryEntry> entries;  // In cookie order, without the dot names.
+  bool is_end = false;
+};
+
+struct ReadSnapshotDirectoryRequest {
+  static constexpr Method kMethod{
+      .name = "metadata.ReadSnapshotDirectory", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  using Reply = ReadSnapshotDirectoryReply;
+
+  SnapshotId snapshot;
+  InodeId directory;
+  uint64_t after_cookie = 0;
+  uint32_t max_count = kMaxReplyEntryCount;
+};
+
+struct GetSnapshotExtentsRequest {
+  static constexpr Method kMethod{
+      .name = "metadata.GetSnapshotExtents", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  using Reply = GetExtentsReply;
+
+  SnapshotId snapshot;
+  GetExtentsRequest page;
+};
+
+}  // namespace hivefs

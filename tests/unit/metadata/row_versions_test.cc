@@ -1,0 +1,288 @@
+#include "metadata/state/row_normalization.h"
+#include "simulation/environment/random.h"
+#include "unit/metadata/shard_state_fixture.h"
+
+namespace hivefs::metadata {
+namespace {
+
+using RowMap = std::map<std::string, std::string>;
+
+class RowVersionsTest : public ShardStateTest {
+ protected:
+  SnapshotId TakeSnapshot() {
+    const SnapshotNumber number{++last_number_};
+    TakeValue(Apply(BeginCutCommand{number}));
+    TakeValue(Apply(CutCommand{number, {kRootProject}}));
+    EXPECT_TRUE(*Apply(EndCutCommand{number}));
+    return {kRootProject, number};
+  }
+
+  void DeleteSnapshot(SnapshotId snapshot) {
+    TakeValue(Apply(DeleteSnapshotCommand{snapshot}));
+    while (!*Apply(MergeVersionsCommand{snapshot})) {
+    }
+  }
+
+  void RemoveFile(const std::string& name, InodeId inode) {
+    TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, name}));
+    ReleaseInode(inode);
+    TakeValue(Apply(ReapCommand{{{inode, {}}}}));
+  }
+
+  RowMap ReadLiveRows() {
+    RowMap rows;
+    for (const auto& [key, value] : store_.values()) {
+      if (IsVersionedKey(key)) rows[key] = value;
+    }
+    return rows;
+  }
+
+  RowMap ReadSnapshotRows(SnapshotId snapshot, size_t batch_count = 1000) {
+    RowMap rows;
+    for (const char tag : {kEntryTag, kInodeTag, kExtentTag}) {
+      const std::string end = GetPrefixEnd(MakeKey(tag));
+      for (std::string begin = MakeKey(tag); begin != end;) {
+        SnapshotRange range = versions_.ReadRange(snapshot.number, begin, end, batch_count);
+        EXPECT_GT(range.end, begin);
+        rows.merge(range.rows);
+        begin = range.end;
+      }
+    }
+    return rows;
+  }
+
+  ReferenceCounts RecountReferences() {
+    ReferenceCounts counts;
+    for (const auto& [key, value] : store_.values()) {
+      const std::string_view row_key = key.front() == kVersionTag ? GetVersionedKey(key) : key;
+      if (!IsVersionedKey(row_key)) continue;
+      for (const ExtentRun& run : DecodeExtentRuns(row_key, value))
+        counts[run.first.hash] += run.count;
+    }
+    return counts;
+  }
+
+  ptrdiff_t CountRows(char tag) {
+    return std::ranges::count_if(store_.values(),
+                                 [tag](const auto& row) { return row.first.front() == tag; });
+  }
+
+  // Returns a transaction of this shard that creates a directory, and awaits its decision.
+  TransactionId BeginTransaction() {
+    const InodeId id = MakeInodeId(*Apply(AllocateSerialsRequest{1}), 0);
+    const Plan plan = *MakePlan(CreateOperation{kRootInode, "directory", id, S_IFDIR | 0755});
+    return {ShardId{2}, *Apply(BeginCommand{ShardId{2}, {MakeRequestKey(kMountA)}, plan.steps})};
+  }
+
+  RowVersions& versions_ = tables_.versions();
+  uint64_t last_number_ = 0;
+};
+
+TEST_F(RowVersionsTest, ShardWithoutSnapshotsWritesNoSnapshotRow) {
+  const InodeId file = CreateInode("file");
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 100, 10, 0))));
+  for (const char tag : {kChangeTag, kSnapshotTag, kCutTag, kVersionTag})
+    EXPECT_EQ(CountRows(tag), 0);
+}
+
+TEST_F(RowVersionsTest, RemovedFileKeepsItsReferencesUntilTheLastSnapshotIsDeleted) {
+  const InodeId file = CreateInode("file");
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 100, 10, 0))));
+  const ReferenceCounts counts = GetReferenceCounts();
+  const SnapshotId first = TakeSnapshot();
+  const SnapshotId second = TakeSnapshot();
+  RemoveFile("file", file);
+  EXPECT_EQ(GetReferenceCounts(), counts);
+  EXPECT_EQ(versions_.snapshots().at(second).usage.extent_bytes, 1000);
+  DeleteSnapshot(second);
+  EXPECT_EQ(GetReferenceCounts(), counts);
+  EXPECT_EQ(versions_.snapshots().at(first).usage.extent_bytes, 1000);
+  DeleteSnapshot(first);
+  EXPECT_EQ(GetReferenceCounts(), ReferenceCounts());
+}
+
+TEST_F(RowVersionsTest, TemporaryFilesLeaveNoVersion) {
+  TakeSnapshot();
+  for (const bool has_later_snapshot : {false, true}) {
+    const InodeId file = CreateInode("file");
+    TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 100, 10, 0))));
+    const std::optional later = has_later_snapshot ? std::optional(TakeSnapshot()) : std::nullopt;
+    RemoveFile("file", file);
+    if (later) DeleteSnapshot(*later);
+    EXPECT_EQ(CountRows(kVersionTag), 1) << "only the root has changed";
+  }
+}
+
+TEST_F(RowVersionsTest, DeletionDoesBoundedWorkAndSkipsItsTombstones) {
+  const SnapshotId snapshot = TakeSnapshot();
+  for (int index = 0; index < 3000; ++index) CreateInode(std::to_string(index));
+  TakeValue(Apply(DeleteSnapshotCommand{snapshot}));
+  store_.scanned_tombstone_count = 0;
+  for (bool is_complete = false; !is_complete;) {
+    const ptrdiff_t count = CountRows(kVersionTag);
+    is_complete = *Apply(MergeVersionsCommand{snapshot});
+    EXPECT_LE(count - CountRows(kVersionTag), 1024);
+  }
+  EXPECT_EQ(store_.scanned_tombstone_count, 0);
+  EXPECT_EQ(CountRows(kVersionTag) + CountRows(kChangeTag) + CountRows(kSnapshotTag), 0);
+}
+
+TEST_F(RowVersionsTest, ChangeBetweenCutAndEndViolatesTheCut) {
+  const InodeId file = CreateInode("file");
+  TakeValue(Apply(BeginCutCommand{{1}}));
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 1, 10, 0))));
+  TakeValue(Apply(CutCommand{{1}, {kRootProject}}));
+  TakeValue(Apply(PrepareRequest{kMountA, 1, {MakeHash(1)}}));
+  EXPECT_TRUE(*Apply(EndCutCommand{{1}}));
+
+  TakeValue(Apply(BeginCutCommand{{2}}));
+  TakeValue(Apply(CutCommand{{2}, {kRootProject}}));
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 1, 10, 1))));
+  TakeValue(Apply(CutCommand{{2}, {kRootProject}}));
+  tables_.Reload();
+  EXPECT_FALSE(*Apply(EndCutCommand{{2}}));
+  EXPECT_FALSE(*Apply(EndCutCommand{{2}}));
+}
+
+TEST_F(RowVersionsTest, CommitDecisionAfterBeginViolatesTheCutAndAnAbortDoesNot) {
+  for (const Decision decision : {Decision::kAbort, Decision::kCommit}) {
+    const SnapshotNumber number{++last_number_};
+    const TransactionId transaction = BeginTransaction();
+    TakeValue(Apply(BeginCutCommand{number}));
+    TakeValue(Apply(DecideCommand{transaction, decision}));
+    TakeValue(Apply(BeginCutCommand{number}));
+    TakeValue(Apply(CutCommand{number, {kRootProject}}));
+    EXPECT_EQ(*Apply(EndCutCommand{number}), decision == Decision::kAbort);
+  }
+}
+
+TEST_F(RowVersionsTest, UndecidedIntentIsNotInTheSnapshot) {
+  const RowMap rows = ReadLiveRows();
+  const TransactionId transaction = BeginTransaction();
+  const SnapshotId snapshot = TakeSnapshot();
+  TakeValue(Apply(DecideCommand{transaction, Decision::kCommit}));
+  EXPECT_NE(ReadLiveRows(), rows);
+  EXPECT_EQ(ReadSnapshotRows(snapshot), rows);
+}
+
+TEST_F(RowVersionsTest, LateStepsOfADeletedOrSupersededCutAreRefused) {
+  const auto expect_refusals = [&](SnapshotNumber number) {
+    EXPECT_EQ(Apply(BeginCutCommand{number}).status().code(), ErrorCode::kConflict);
+    EXPECT_EQ(Apply(CutCommand{number, {kRootProject}}).status().code(), ErrorCode::kConflict);
+    EXPECT_EQ(Apply(EndCutCommand{number}).status().code(), ErrorCode::kConflict);
+    EXPECT_TRUE(versions_.snapshots().empty());
+  };
+  DeleteSnapshot({kRootProject, {1}});
+  expect_refusals({1});
+  TakeValue(Apply(BeginCutCommand{{2}}));
+  DeleteSnapshot({kRootProject, {2}});
+  expect_refusals({2});
+  TakeValue(Apply(BeginCutCommand{{3}}));
+  TakeValue(Apply(BeginCutCommand{{4}}));
+  expect_refusals({3});
+}
+
+TEST_F(RowVersionsTest, IncompleteEntryStaysAbsentAfterItsRecordCommits) {
+  const InodeId file = CreateInode("temporary");
+  RenameOperation rename{kRootInode, "temporary", kRootInode, "final", RenameMode::kNoReplace};
+  rename.incomplete_file = file;
+  rename.last_record = {kMountA.journal, {1, 1}};
+  TakeValue(Execute(kMountA, rename));
+  const SnapshotId incomplete = TakeSnapshot();
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 1, 10, 0))));
+  const SnapshotId complete = TakeSnapshot();
+
+  const std::string key = MakeKey(kEntryTag, kRootInode, GetEntryCookie("final"));
+  EXPECT_FALSE(versions_.FindRow(incomplete.number, key));
+  EXPECT_TRUE(versions_.FindRow(complete.number, key));
+  const auto inode = versions_.FindRow(incomplete.number, MakeKey(kInodeTag, file)).value_or("");
+  EXPECT_EQ(Decode<Inode>(inode)->attributes.link_count, 0);
+  EXPECT_EQ(GetReferenceCounts(), RecountReferences());
+}
+
+TEST_F(RowVersionsTest, MalformedVersionIsRefused) {
+  const std::string inode_key = MakeKey(kInodeTag, InodeId{1});
+  const SnapshotNumber number{1};
+  EXPECT_TRUE(NormalizeRow(MakeKey(kVersionTag, inode_key, number), "").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, inode_key, number), "\xff").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, inode_key), "").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, kJournalTag, InodeId{1}, number), "").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kChangeTag, kRootProject, number), "").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kSnapshotTag, kRootProject), "").ok());
+}
+
+class RandomVersionsTest : public RowVersionsTest, public testing::WithParamInterface<int> {
+ protected:
+  void ChangeRandomFile() {
+    const std::string name = std::to_string(random_.GenerateBelow(6));
+    InodeId& file = files_[name];
+    if (!file) {
+      file = CreateInode(name);
+    } else if (random_.GenerateBool(0.2)) {
+      RemoveFile(name, std::exchange(file, {}));
+    } else if (random_.GenerateBool(0.2)) {
+      TakeValue(Apply(
+          MakeCommit(SetAttributesOperation{.inode = file, .size = random_.GenerateBelow(3000)})));
+    } else {
+      // The longest writes have enough pages for a truncation to detach them.
+      const uint32_t count = random_.GenerateBool(0.01) ? 20000 : random_.PickValue({1, 3, 200});
+      TakeValue(Apply(MakeCommit(
+          MakeWrite(file, random_.GenerateBelow(3000), count, 10, random_.GenerateBelow(50)))));
+    }
+  }
+
+  void RunRandomStep() {
+    const uint64_t choice = random_.GenerateBelow(20);
+    if (choice < 2) {
+      const SnapshotId snapshot = TakeSnapshot();
+      expected_rows_[snapshot] = ReadLiveRows();
+    } else if (choice < 4 && !expected_rows_.empty()) {
+      const auto chosen =
+          std::next(expected_rows_.begin(),
+                    static_cast<ptrdiff_t>(random_.GenerateBelow(expected_rows_.size())));
+      TakeValue(Apply(DeleteSnapshotCommand{chosen->first}));
+      deleted_.push_back(expected_rows_.extract(chosen).key());
+    } else if (choice < 6 && !deleted_.empty()) {
+      const SnapshotId snapshot = random_.PickElement(deleted_);
+      if (*Apply(MergeVersionsCommand{snapshot})) std::erase(deleted_, snapshot);
+    } else if (choice == 6) {
+      TakeValue(Apply(RemoveGarbageCommand{}));
+    } else if (choice == 7) {
+      tables_.Reload();
+    } else {
+      ChangeRandomFile();
+    }
+  }
+
+  SeededRandom random_{static_cast<uint64_t>(GetParam())};
+  std::map<std::string, InodeId> files_;
+  std::map<SnapshotId, RowMap> expected_rows_;
+  std::vector<SnapshotId> deleted_;
+};
+
+TEST_P(RandomVersionsTest, SnapshotsKeepTheirRowsAndReferences) {
+  for (int step = 1; step <= 300; ++step) {
+    RunRandomStep();
+    if (step % 10 != 0) continue;
+    for (const auto& [snapshot, rows] : expected_rows_) {
+      ASSERT_TRUE(ReadSnapshotRows(snapshot, random_.PickValue({1, 3, 1000})) == rows) << step;
+      for (const auto& [key, value] : ReadLiveRows()) {
+        const auto expected = rows.contains(key) ? std::optional(rows.at(key)) : std::nullopt;
+        ASSERT_EQ(versions_.FindRow(snapshot.number, key), expected) << step;
+      }
+    }
+  }
+  EXPECT_EQ(GetReferenceCounts(), RecountReferences());
+  EXPECT_EQ(CountRows(kVersionTag), CountRows(kChangeTag));
+  for (const auto& [key, value] : store_.values()) EXPECT_TRUE(NormalizeRow(key, value).ok());
+
+  for (const auto& [snapshot, rows] : expected_rows_) deleted_.push_back(snapshot);
+  for (const SnapshotId snapshot : deleted_) DeleteSnapshot(snapshot);
+  EXPECT_EQ(CountRows(kVersionTag) + CountRows(kChangeTag) + CountRows(kSnapshotTag), 0);
+  EXPECT_EQ(GetReferenceCounts(), RecountReferences());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomVersionsTest, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace hivefs::metadata
