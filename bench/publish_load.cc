@@ -149,7 +149,7 @@ class PublishLoad {
  private:
   Buffer MakeContent(uint64_t host_index, uint64_t file_index) const {
     const uint64_t size = options_.file_size;
-    const FileContent content{size, size, {(host_index << 48) + (file_index << 20)}};
+    const SeededFile content{size, size, {(host_index << 48) + (file_index << 20)}};
     return content.GetBytes(0, size, MutableBuffer(size));
   }
 

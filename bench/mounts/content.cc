@@ -34,14 +34,14 @@ void GenerateBlock(uint64_t segment_id, uint64_t block_index, char* __restrict o
 
 }  // namespace
 
-FileContent CreateFileContent(uint64_t size, uint64_t segment_size, std::mt19937_64& random) {
-  FileContent content{.size = size, .segment_size = segment_size};
+SeededFile CreateFileContent(uint64_t size, uint64_t segment_size, std::mt19937_64& random) {
+  SeededFile content{.size = size, .segment_size = segment_size};
   content.segment_ids.resize((size + segment_size - 1) / segment_size);
   std::ranges::generate(content.segment_ids, std::ref(random));
   return content;
 }
 
-Buffer FileContent::GetBytes(uint64_t offset, size_t length, const MutableBuffer& scratch) const {
+Buffer SeededFile::GetBytes(uint64_t offset, size_t length, const MutableBuffer& scratch) const {
   if (stored_segments && (offset % segment_size) + length <= segment_size) {
     return stored_segments->at(segment_ids.at(offset / segment_size))
         .Slice(offset % segment_size, length);
@@ -50,7 +50,7 @@ Buffer FileContent::GetBytes(uint64_t offset, size_t length, const MutableBuffer
   return scratch.Share(0, length);
 }
 
-void FileContent::GenerateBytes(uint64_t offset, std::span<char> output) const {
+void SeededFile::GenerateBytes(uint64_t offset, std::span<char> output) const {
   while (!output.empty()) {
     const uint64_t segment_id = segment_ids.at(offset / segment_size);
     const uint64_t segment_offset = offset % segment_size;

@@ -16,7 +16,7 @@ using SegmentsById = std::map<uint64_t, Buffer>;
 
 // A file is a sequence of equally sized segments. Segments with one id have the same bytes, and
 // segments with different ids share none.
-struct FileContent {
+struct SeededFile {
   uint64_t size = 0;
   uint64_t segment_size = 0;
   std::vector<uint64_t> segment_ids;
@@ -28,6 +28,6 @@ struct FileContent {
 };
 
 // Every segment is new.
-FileContent CreateFileContent(uint64_t size, uint64_t segment_size, std::mt19937_64& random);
+SeededFile CreateFileContent(uint64_t size, uint64_t segment_size, std::mt19937_64& random);
 
 }  // namespace hivefs

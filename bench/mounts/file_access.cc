@@ -16,7 +16,7 @@ constexpr size_t kReadSize = kMiB;
 constexpr size_t kHeaderSize = 512;
 
 // Compares the size, and the bytes from `offset` on.
-Status VerifySuffix(const std::string& path, const FileContent& content, uint64_t offset) {
+Status VerifySuffix(const std::string& path, const SeededFile& content, uint64_t offset) {
   BlockingFile file(path, HIVEFS_TRY(OpenDescriptor(path, O_RDONLY)));
   if (const uint64_t size = HIVEFS_TRY(file.GetSize()); size != content.size) {
     return MakeError(ErrorCode::kCorruption, "{} has {} bytes, expected {}", path, size,
@@ -35,7 +35,7 @@ Status VerifySuffix(const std::string& path, const FileContent& content, uint64_
 }  // namespace
 
 Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
-                                                   const FileContent& content,
+                                                   const SeededFile& content,
                                                    const WritePattern& pattern) {
   const int flags = (pattern.opens_read_write ? O_RDWR : O_WRONLY) | O_CREAT | O_EXCL;
   auto file = std::make_unique<BlockingFile>(path, HIVEFS_TRY(OpenDescriptor(path, flags)));
@@ -62,17 +62,17 @@ Result<Duration> SyncFile(const BlockingFile& file) {
   return stopwatch.GetElapsedTime();
 }
 
-Status WaitUntilVisible(const std::string& path, const FileContent& content) {
+Status WaitUntilVisible(const std::string& path, const SeededFile& content) {
   return RetryUntilOk([&] {
     return VerifySuffix(path, content, content.size - std::min(content.size, kDiskBlockSize));
   });
 }
 
-Status VerifyContent(const std::string& path, const FileContent& content) {
+Status VerifyContent(const std::string& path, const SeededFile& content) {
   return VerifySuffix(path, content, 0);
 }
 
-Status VerifyBytes(const std::string& path, const FileContent& content, uint64_t offset,
+Status VerifyBytes(const std::string& path, const SeededFile& content, uint64_t offset,
                    size_t length, std::string_view bytes) {
   std::array<char, 64 * kKiB> expected;
   for (size_t start = 0; start < length; start += expected.size()) {

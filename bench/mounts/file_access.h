@@ -16,17 +16,17 @@ struct WritePattern {
 
 // Creates `path` and writes `content`. Does not sync.
 Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
-                                                   const FileContent& content,
+                                                   const SeededFile& content,
                                                    const WritePattern& pattern = {});
 // fsync(2); returns its duration.
 Result<Duration> SyncFile(const BlockingFile& file);
 
 // Returns once a new open of `path` shows the full size and the right last bytes.
-Status WaitUntilVisible(const std::string& path, const FileContent& content);
+Status WaitUntilVisible(const std::string& path, const SeededFile& content);
 // Compares every byte and the size.
-Status VerifyContent(const std::string& path, const FileContent& content);
+Status VerifyContent(const std::string& path, const SeededFile& content);
 // Compares `bytes`, which were read at `offset` of `path`, with `length` bytes of `content`.
-Status VerifyBytes(const std::string& path, const FileContent& content, uint64_t offset,
+Status VerifyBytes(const std::string& path, const SeededFile& content, uint64_t offset,
                    size_t length, std::string_view bytes);
 
 // Repeats `check` until it succeeds, for at most two minutes.

@@ -27,7 +27,7 @@ Result<BenchmarkReport> RunOpenWorkload(const WorkloadOptions& options) {
   std::vector<std::pair<std::string, Buffer>> files;
   for (size_t index = 0; index < kFileCount; ++index) {
     const std::string name = fmt::format("file-{}", index);
-    const FileContent content = CreateFileContent(kFileSize, kFileSize, random);
+    const SeededFile content = CreateFileContent(kFileSize, kFileSize, random);
     HIVEFS_TRY(WriteContent(options.GetPath(0, name), content));
     files.emplace_back(options.GetPath(1, name),
                        content.GetBytes(0, kFileSize, MutableBuffer(kFileSize)));
@@ -36,7 +36,7 @@ Result<BenchmarkReport> RunOpenWorkload(const WorkloadOptions& options) {
     HIVEFS_TRY(RetryUntilOk([&] { return LoadFile(file.first, file.second.view()); }));
   }
   // Each writer repeats one segment, so that the hive does not limit it.
-  FileContent bulk_content = CreateFileContent(options.file_size, options.segment_size, random);
+  SeededFile bulk_content = CreateFileContent(options.file_size, options.segment_size, random);
   std::ranges::fill(bulk_content.segment_ids, 0);
   const Buffer segment =
       bulk_content.GetBytes(0, options.segment_size, MutableBuffer(options.segment_size));

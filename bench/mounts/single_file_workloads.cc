@@ -11,7 +11,7 @@
 namespace hivefs {
 namespace {
 
-FileContent CreateSingleContent(const WorkloadOptions& options) {
+SeededFile CreateSingleContent(const WorkloadOptions& options) {
   std::mt19937_64 random(options.seed);
   return CreateFileContent(options.file_size, options.segment_size, random);
 }
@@ -27,7 +27,7 @@ Result<std::shared_ptr<char>> MapFile(const BlockingFile& file, size_t size, int
                                [size](char* bytes) { munmap(bytes, size); });
 }
 
-Status WriteThroughMapping(const std::string& path, const FileContent& content) {
+Status WriteThroughMapping(const std::string& path, const SeededFile& content) {
   BlockingFile file(path, HIVEFS_TRY(OpenDescriptor(path, O_RDWR | O_CREAT | O_EXCL)));
   HIVEFS_TRY(file.Truncate(content.size));
   const auto mapping = HIVEFS_TRY(MapFile(file, content.size, PROT_READ | PROT_WRITE));
@@ -51,7 +51,7 @@ Status CopyFile(const std::string& source_path, const std::string& path, uint64_
 }  // namespace
 
 Status PublishContent(const WorkloadOptions& options, std::string_view name,
-                      const FileContent& content) {
+                      const SeededFile& content) {
   HIVEFS_TRY(SyncFile(*HIVEFS_TRY(WriteContent(options.GetPath(0, name), content))));
   return WaitUntilVisible(options.GetPath(1, name), content);
 }
@@ -65,7 +65,7 @@ void PauseBeforeReading(const WorkloadOptions& options) {
 Result<BenchmarkReport> RunFsyncWorkload(const WorkloadOptions& options) {
   std::mt19937_64 random(options.seed);
   const uint64_t block_count = std::max<uint64_t>(options.file_size / kDiskBlockSize, 1);
-  FileContent content = CreateFileContent(block_count * kDiskBlockSize, kDiskBlockSize, random);
+  SeededFile content = CreateFileContent(block_count * kDiskBlockSize, kDiskBlockSize, random);
   HIVEFS_TRY(PublishContent(options, "file", content));
 
   auto file = HIVEFS_TRY(BlockingDisk().OpenFile(options.GetPath(0, "file"), {}));
@@ -94,7 +94,7 @@ Result<BenchmarkReport> RunFsyncWorkload(const WorkloadOptions& options) {
 }
 
 Result<BenchmarkReport> RunHotReadWorkload(const WorkloadOptions& options) {
-  const FileContent content = CreateSingleContent(options);
+  const SeededFile content = CreateSingleContent(options);
   HIVEFS_TRY(PublishContent(options, "file", content));
   PauseBeforeReading(options);
   const size_t reader_count = options.mounts.size() - 1;
@@ -108,7 +108,7 @@ Result<BenchmarkReport> RunHotReadWorkload(const WorkloadOptions& options) {
 }
 
 Result<BenchmarkReport> RunRandomReadWorkload(const WorkloadOptions& options) {
-  const FileContent content = CreateSingleContent(options);
+  const SeededFile content = CreateSingleContent(options);
   HIVEFS_TRY(PublishContent(options, "file", content));
   PauseBeforeReading(options);
   std::vector<uint64_t> block_indexes((content.size + kDiskBlockSize - 1) / kDiskBlockSize);
@@ -137,7 +137,7 @@ Result<BenchmarkReport> RunRandomReadWorkload(const WorkloadOptions& options) {
 }
 
 Result<BenchmarkReport> RunMmapWorkload(const WorkloadOptions& options) {
-  const FileContent content = CreateSingleContent(options);
+  const SeededFile content = CreateSingleContent(options);
   const std::string read_path = options.GetPath(1, "file");
   const Stopwatch write_stopwatch;
   HIVEFS_TRY(WriteThroughMapping(options.GetPath(0, "file"), content));
@@ -155,7 +155,7 @@ Result<BenchmarkReport> RunMmapWorkload(const WorkloadOptions& options) {
 }
 
 Result<BenchmarkReport> RunCloneWorkload(const WorkloadOptions& options) {
-  const FileContent content = CreateSingleContent(options);
+  const SeededFile content = CreateSingleContent(options);
   HIVEFS_TRY(PublishContent(options, "file", content));
   const Stopwatch stopwatch;
   HIVEFS_TRY(CopyFile(options.GetPath(0, "file"), options.GetPath(0, "copy"), content.size));

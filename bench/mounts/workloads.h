@@ -50,7 +50,7 @@ struct WorkloadOptions {
 
 // Writes a file through mount 0, and waits until mount 1 shows it.
 Status PublishContent(const WorkloadOptions& options, std::string_view name,
-                      const FileContent& content);
+                      const SeededFile& content);
 // With `pauses_before_reading`, prints an empty line and waits for the end of the standard input.
 void PauseBeforeReading(const WorkloadOptions& options);
 

@@ -68,9 +68,9 @@ class WriteWorkload {
     const double seconds = write_stopwatch.GetElapsedSeconds();
     uint64_t byte_count = 0;
     size_t file_count = 0;
-    for (const std::vector<FileContent>& files : streams_) {
+    for (const std::vector<SeededFile>& files : streams_) {
       file_count += files.size();
-      for (const FileContent& file : files) byte_count += file.size;
+      for (const SeededFile& file : files) byte_count += file.size;
     }
     const double gigabytes = ToGigabytes(byte_count);
     BenchmarkReport report = {
@@ -102,21 +102,21 @@ class WriteWorkload {
   }
 
  private:
-  FileContent PlanLibrary() {
+  SeededFile PlanLibrary() {
     std::mt19937_64 random(options_.library_seed.value_or(random_()));
     const uint64_t segment_count = std::max<uint64_t>(options_.library_size / segment_size_, 1);
     return CreateFileContent(segment_count * segment_size_, segment_size_, random);
   }
 
   // Exactly the duplicate share of the segments, at random positions, comes from the library.
-  std::vector<FileContent> PlanStream() {
-    std::vector<FileContent> files;
+  std::vector<SeededFile> PlanStream() {
+    std::vector<SeededFile> files;
     for (uint64_t rest = options_.bytes_per_stream; rest > 0; rest -= files.back().size) {
       files.push_back(
           CreateFileContent(std::min(rest, options_.file_size), segment_size_, random_));
     }
     std::vector<uint64_t*> segments;
-    for (FileContent& file : files) {
+    for (SeededFile& file : files) {
       for (uint64_t& segment_id : file.segment_ids) segments.push_back(&segment_id);
     }
     std::ranges::shuffle(segments, random_);
@@ -134,8 +134,8 @@ class WriteWorkload {
   Status StoreSegments() {
     constexpr size_t kThreadCount = 8;
     const auto segments = std::make_shared<SegmentsById>();
-    for (std::vector<FileContent>& files : streams_) {
-      for (FileContent& file : files) {
+    for (std::vector<SeededFile>& files : streams_) {
+      for (SeededFile& file : files) {
         file.stored_segments = segments;
         for (const uint64_t segment_id : file.segment_ids) segments->try_emplace(segment_id);
       }
@@ -143,7 +143,7 @@ class WriteWorkload {
     return RunInParallel(kThreadCount, [&](size_t thread_index) {
       for (auto& [segment_id, bytes] : *segments) {
         if (segment_id % kThreadCount != thread_index) continue;
-        const FileContent segment{segment_size_, segment_size_, {segment_id}};
+        const SeededFile segment{segment_size_, segment_size_, {segment_id}};
         bytes = segment.GetBytes(0, segment_size_, MutableBuffer(segment_size_, kDiskBlockSize));
       }
       return Status();
@@ -198,7 +198,7 @@ class WriteWorkload {
   }
 
   // The result started when fsync returned.
-  Result<Stopwatch> WriteFile(const std::string& path, const FileContent& content,
+  Result<Stopwatch> WriteFile(const std::string& path, const SeededFile& content,
                               FileTimeline& timeline) {
     timeline.start = GetUnixSeconds();
     const std::string write_path = options_.publish_by_rename ? path + ".tmp" : path;
@@ -226,8 +226,8 @@ class WriteWorkload {
   std::mt19937_64 random_;
   const uint64_t segment_size_;
   // The source of duplicates, stored before the clock starts.
-  const FileContent library_;
-  std::vector<std::vector<FileContent>> streams_;
+  const SeededFile library_;
+  std::vector<std::vector<SeededFile>> streams_;
   std::vector<std::vector<FileTimeline>> timelines_;  // Indexed like `streams_`.
   LatencySamples fsync_latencies_;
   LatencySamples visibility_lags_;
