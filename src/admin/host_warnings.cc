@@ -70,7 +70,8 @@ void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>&
                      unreadable->names, unreadable->first->name,
                      EscapeName(*unreadable->first->status->journal_read_error)),
          "Check the journal disks of these hosts. Other hosts wait for the affected files until "
-         "the reads succeed. If the data is lost, see \"Unreadable journal\" in the runbook."});
+         "the reads succeed. If the data is lost, run `hivefs drain MOUNTPOINT "
+         "--export-unreadable` there."});
   }
   if (const auto lagging = SelectHosts(hosts, HasOldBacklog)) {
     warnings.push_back({"host_backlog", PoolHealth::kDegraded,

@@ -14,6 +14,7 @@ struct DrainArguments {
   std::string mount_point;
   std::optional<Duration> timeout;
   bool acknowledges_loss = false;
+  bool exports_unreadable_files = false;
   bool uses_stop_timeout = false;
 };
 
@@ -26,6 +27,8 @@ Status RunDrain(DrainArguments arguments) {
         static_cast<int64_t>(status.stop_timeout_ms.value_or(kEarlierTimeoutMs)) * 1ms;
   }
   if (arguments.acknowledges_loss) HIVEFS_TRY(AcknowledgeMountLoss(arguments.mount_point));
+  if (arguments.exports_unreadable_files)
+    HIVEFS_TRY(RequestUnreadableFileExport(arguments.mount_point));
   auto drain =
       std::async(std::launch::async, RequestMountDrain, arguments.mount_point, arguments.timeout);
   bool has_progress_line = false;
@@ -53,6 +56,9 @@ const CommandRegistration kDrainCommand([](CLI::App& program) {
       ->excludes("--timeout");
   command.add_flag("--acknowledge-loss", arguments->acknowledges_loss,
                    "First clear the error that each drain gives after a loss of changes");
+  command.add_flag("--export-unreadable", arguments->exports_unreadable_files,
+                   "First give up the data that the journal's disk fails to read, and export the "
+                   "rest of those files to /lost+found");
   SetAction(command, [arguments] { return RunDrain(*arguments); });
 });
 

@@ -2,6 +2,8 @@
 
 #include "client/filesystem.h"
 
+#include <spdlog/spdlog.h>
+
 #include "client/host_components.h"
 #include "client/recovery/pool_growth.h"
 #include "rpc/fan_out.h"
@@ -100,6 +102,12 @@ Task<Status> Filesystem::Drain() {
 }
 
 void Filesystem::AcknowledgeLoss() { host_->supervisor.AcknowledgeLoss(); }
+
+void Filesystem::ExportUnreadableFiles() {
+  const uint64_t chunk_count = host_->context.pipeline->journal().AbandonUnreadableChunks();
+  spdlog::warn("{} unreadable chunks of the journal count as damaged at their next read error",
+               chunk_count);
+}
 
 Task<Status> Filesystem::Shutdown() {
   for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);

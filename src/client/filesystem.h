@@ -51,6 +51,8 @@ class Filesystem {
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();
   void AcknowledgeLoss();
+  // Exports the files whose chunks the journal's disk keeps failing to read, without those chunks.
+  void ExportUnreadableFiles();
   // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
   Task<Status> Shutdown();
   HostStatus GetHostStatus();

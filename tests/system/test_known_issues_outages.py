@@ -31,7 +31,6 @@ def fill_journal(start_cluster):
             os.kill(mount_pid, signal.SIGKILL)  # A subprocess would block in closing the file.
 
 
-@pytest.mark.xfail(reason="a write reserves no space in the journal", strict=False)
 def test_fsync_of_accepted_writes_does_not_wait_for_the_hive(start_cluster):
     with ThreadPoolExecutor(1) as pool, fill_journal(start_cluster) as (descriptor, _):
         pool.submit(os.fsync, descriptor).result(2)

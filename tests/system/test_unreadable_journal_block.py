@@ -1,11 +1,12 @@
 """A journal with one block whose reads fail."""
 
+import contextlib
 import time
 
 import pytest
 
 from harness.async_io import call_without_io_uring
-from harness.commands import run_command, wait_until
+from harness.commands import HIVEFS, run_command, wait_until
 from harness.files import MIB, generate_bytes
 from harness.offline_writes import open_while_partitioned, write_durably
 
@@ -104,16 +105,22 @@ def test_the_error_names_the_block(start_cluster, tmp_path, monkeypatch, is_tran
         assert (cluster.get_mount(0) / name).read_bytes() == content
 
 
-def test_status_warns_while_a_running_mount_cannot_read_its_journal(start_cluster):
-    def list_warning_messages():
-        warnings = cluster.get_status()["warnings"]
-        return [item["message"] for item in warnings if item["code"] == "host_journal_unreadable"]
+def list_warning_messages(cluster):
+    warnings = cluster.get_status()["warnings"]
+    return [item["message"] for item in warnings if item["code"] == "host_journal_unreadable"]
 
+
+def start_with_little_memory(start_cluster):
     cluster = start_cluster(fault_injection=True)
     cluster.run_cluster_command("stop", "host-0")
     with open(cluster.get_config_path("host-0"), "a") as config:
         config.write('memory = "16MiB"\n')
     cluster.start("host-0")
+    return cluster
+
+
+def test_status_warns_while_a_running_mount_cannot_read_its_journal(start_cluster):
+    cluster = start_with_little_memory(start_cluster)
     content = generate_bytes(16 * MIB)  # Exceeds what the mount keeps in memory.
     with open(cluster.get_mount(0) / "file", "wb", buffering=0) as file:
         cluster.drain(0)
@@ -121,9 +128,37 @@ def test_status_warns_while_a_running_mount_cannot_read_its_journal(start_cluste
         write_durably(file.fileno(), content)
         cluster.run_cluster_command("disk-fault", "host-0", read_error=1)
         cluster.heal("host-0")
-        wait_until(list_warning_messages, 60)
-        assert "host-0" in list_warning_messages()[0]
+        wait_until(lambda: list_warning_messages(cluster), 60)
+        assert "host-0" in list_warning_messages(cluster)[0]
         cluster.run_cluster_command("disk-fault", "host-0")
     cluster.drain(0)
-    assert not list_warning_messages()
+    assert not list_warning_messages(cluster)
     assert (cluster.get_mount(1) / "file").read_bytes() == content
+
+
+def test_a_running_mount_exports_an_unreadable_file_on_request(start_cluster):
+    cluster = start_with_little_memory(start_cluster)
+    mount, content = cluster.get_mount(0), generate_bytes(16 * MIB)
+    (mount / "file").write_bytes(b"committed")
+    with contextlib.ExitStack() as stack:
+        file = open(mount / "file", "r+b", buffering=0)
+        stack.enter_context(contextlib.suppress(OSError))  # The close reports the loss.
+        stack.enter_context(file)
+        cluster.drain(0)
+        cluster.partition("host-0")
+        file.write(b"committed")
+        write_durably(file.fileno(), content)
+        cluster.run_cluster_command("disk-fault", "host-0", read_error=1)
+        cluster.heal("host-0")
+        wait_until(lambda: list_warning_messages(cluster), 60)
+        drain = (HIVEFS, "drain", mount, "--timeout=30")
+        result = run_command(*drain, "--export-unreadable", check=False)
+    assert result.returncode == 1 and "lost+found" in result.stderr
+    (export,) = cluster.get_mount(1).glob("lost+found/*/file.incomplete")
+    exported, expected = export.read_bytes(), b"committed" + content
+    assert len(exported) == len(expected)
+    assert all(byte in (0, other) for byte, other in zip(exported[::251], expected[::251]))
+    assert expected.startswith((cluster.get_mount(1) / "file").read_bytes())
+    (cluster.get_mount(1) / "file").write_bytes(b"the file is released")
+    wait_until(lambda: not list_warning_messages(cluster))
+    run_command(*drain, "--acknowledge-loss")

@@ -29,6 +29,7 @@ FileWriter::FileWriter(Journal& journal, PushSession& session, WriterRegistry& r
       chunker_(std::move(chunker)) {}
 
 FileWriter::~FileWriter() {
+  session_.backlog().ReplaceUnjournaledChanges(reported_changes_, {});
   registry_.tail_bytes -= tail_bytes_;
   registry_.dirty_writers.erase(view_->GetInode());
 }
@@ -46,7 +47,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
     open_batch_.starts_stream = true;
     open_batch_.is_scattered = !open_batch_.writes.empty();
   }
-  write.serial = StartChange(write.GetBacklogBytes());
+  write.serial = StartChange(write.GetBacklogBytes(), /*starts_run=*/stream_end_ != offset);
   view_->WriteBytes(write.serial, offset, write.data);
   stream_end_ = write.GetEnd();
   registry_.written_bytes += write.data.size();
@@ -196,14 +197,26 @@ void FileWriter::DiscardChanges(const Status& error) {
   shard_.DiscardChanges(std::exchange(unjournaled_bytes_, 0));
 }
 
-uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
+uint64_t FileWriter::StartChange(uint64_t backlog_bytes, bool starts_run) {
   if (!IsDirty()) registry_.dirty_writers[view_->GetInode()] = this;
   shard_.AcceptChange(backlog_bytes);
   unjournaled_bytes_ += backlog_bytes;
   view_->backlog_bytes += backlog_bytes;
   ++last_serial_;
+  if (starts_run) run_serials_.push_back(last_serial_);
+  ReportUnjournaledChanges();
   if (!std::exchange(is_timer_running_, true)) scope_.Spawn(RunTimer());
   return last_serial_;
+}
+
+void FileWriter::ReportUnjournaledChanges() {
+  while (!run_serials_.empty() && run_serials_.front() <= journaled_serial_)
+    run_serials_.pop_front();
+  UnjournaledChanges changes;
+  // The first unjournaled write may continue a run, and its chunk may include the stream's end.
+  if (journaled_serial_ < last_serial_ && journal_error_.ok())
+    changes = {unjournaled_bytes_ + tail_bytes_, run_serials_.size() + 1};
+  session_.backlog().ReplaceUnjournaledChanges(std::exchange(reported_changes_, changes), changes);
 }
 
 // A bulk writer wakes workers less often. All open batches stay a small part of the write buffer.
@@ -337,6 +350,7 @@ Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
 }
 
 void FileWriter::CompleteFlushes() {
+  ReportUnjournaledChanges();
   if (!IsDirty()) registry_.dirty_writers.erase(view_->GetInode());
   while (!flushes_.empty() &&
          (flushes_.begin()->first <= journaled_serial_ || !journal_error_.ok())) {

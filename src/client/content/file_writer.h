@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <variant>
 
@@ -36,6 +37,7 @@ class FileWriter {
   // True while the shard's commits wait for this file's next write, or for its call to return.
   bool BlocksCommits() const { return exposure_ && exposure_->BlocksCommits(); }
 
+  uint64_t tail_bytes() const { return tail_bytes_; }
   bool IsDirty() const { return journaled_serial_ < last_serial_ || append_call_.has_value(); }
   // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.
   Future<Status> Flush();
@@ -49,7 +51,8 @@ class FileWriter {
   Task<> SupersedeWhenDurable(std::shared_ptr<TentativeExposure> exposure);
   Task<> EndAppendIfReturned();
   Task<> MonitorAppendCalls();
-  uint64_t StartChange(uint64_t backlog_bytes);
+  uint64_t StartChange(uint64_t backlog_bytes, bool starts_run = true);
+  void ReportUnjournaledChanges();
   uint64_t GetMinBatchBytes() const;
   void SealBatch(StreamCut cut);
   void EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change);
@@ -95,7 +98,9 @@ class FileWriter {
   std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
   uint64_t tail_bytes_ = 0;  // Its share of WriterRegistry::tail_bytes.
   uint64_t unflushed_bytes_ = 0;
-  uint64_t unjournaled_bytes_ = 0;  // Its share of the backlog that no record holds yet.
+  uint64_t unjournaled_bytes_ = 0;    // Its share of the backlog that no record holds yet.
+  std::deque<uint64_t> run_serials_;  // Of the unjournaled changes that start a run.
+  UnjournaledChanges reported_changes_;
   Status journal_error_;
   bool is_awaiting_space_ = false;
   bool is_timer_running_ = false;

@@ -421,6 +421,8 @@ void RingJournal::ReleaseBefore(uint64_t position) {
   HIVEFS_CHECK(position <= head_.position);
   tail_position_ =
       std::max(tail_position_, position >= appended_position_ ? head_.position : position);
+  unreadable_chunks_.erase(unreadable_chunks_.begin(),
+                           unreadable_chunks_.lower_bound(tail_position_));
   if (IsSuperblockDue()) sync_requested_.NotifyAll();
   if (tail_position_ != durable_.tail_position) timer_requested_.NotifyAll();
 }
@@ -443,7 +445,17 @@ Task<Result<Buffer>> RingJournal::ReadChunk(JournalChunkLocation location) {
     co_return MakeError(ErrorCode::kNotFound, "journal position {} was released",
                         location.position);
   }
+  if (bytes.status().code() != ErrorCode::kErrno) {
+    unreadable_chunks_.erase(location.position);
+  } else if (unreadable_chunks_[location.position]) {
+    co_return Status(ErrorCode::kCorruption, bytes.status().message());
+  }
   co_return bytes;
+}
+
+uint64_t RingJournal::AbandonUnreadableChunks() {
+  for (auto& [position, is_abandoned] : unreadable_chunks_) is_abandoned = true;
+  return unreadable_chunks_.size();
 }
 
 void RingJournal::SetError(const Status& error) {

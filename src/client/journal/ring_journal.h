@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "async/notifier.h"
 #include "async/semaphore.h"
@@ -49,6 +50,7 @@ class RingJournal final : public Journal {
   bool HasFailed() const override { return !error_.ok(); }
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
+  uint64_t AbandonUnreadableChunks() override;
 
   uint64_t GetHeadPosition() const override { return head_.position; }
   void ReleaseBefore(uint64_t position) override;
@@ -144,6 +146,8 @@ class RingJournal final : public Journal {
   std::vector<JournalRecordLabel> open_labels_;
   std::vector<JournalRecordLabel> previous_labels_;
   std::deque<std::shared_ptr<Group>> closed_groups_;  // From written_ on.
+  // The positions of the chunks whose last read failed, and whether each is abandoned.
+  std::map<uint64_t, bool> unreadable_chunks_;
 
   const std::shared_ptr<JournalSpace> space_;
   bool is_syncing_ = false;

@@ -77,11 +77,17 @@ bool PushSession::AdmitsWrite(const ShardPipeline& shard, uint64_t file_backlog_
 
 Task<Status> PushSession::WaitForWriteCapacity(const ShardPipeline& shard,
                                                const uint64_t& file_backlog_bytes,
+                                               uint64_t byte_count,
                                                std::function<bool()> is_exempt) {
   // A full pool does not drain, and must not delay the changes that free space.
-  while (failure_.status().ok() && !IsPoolFull() && !AdmitsWrite(shard, file_backlog_bytes)) {
+  while (failure_.status().ok() && !IsPoolFull()) {
+    const bool has_journal_space = backlog_.CanJournalChange(byte_count);
+    if (AdmitsWrite(shard, file_backlog_bytes) && has_journal_space) break;
     if (is_exempt && is_exempt()) break;
     LimitPrepareDelays();
+    if (!has_journal_space) {
+      for (auto& [id, other] : shards_) other.ExpediteChunks();
+    }
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());
     co_await backlog_.capacity_changed().Wait();
   }

@@ -29,10 +29,10 @@ class PushSession : public std::enable_shared_from_this<PushSession> {
   // Ends the failed session's use of the journal, and returns its uncommitted records.
   RecordsByShard Stop();
 
-  // Waits until the throttle admits a write to a file of `shard` that has this backlog, or
-  // until `is_exempt`, if set, returns true.
+  // Waits until the throttle admits a write to a file of `shard` that has this backlog and the
+  // journal has space for its `byte_count` bytes, or until `is_exempt`, if set, returns true.
   Task<Status> WaitForWriteCapacity(const ShardPipeline& shard, const uint64_t& file_backlog_bytes,
-                                    std::function<bool()> is_exempt = nullptr);
+                                    uint64_t byte_count, std::function<bool()> is_exempt = nullptr);
   // Waits for journal space, and until the uncommitted records fit in memory.
   Task<Result<JournalReservation>> ReserveJournalSpace(uint64_t byte_count);
   bool IsPoolFull() { return pusher_.uploader().IsPoolFull(); }

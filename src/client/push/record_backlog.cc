@@ -5,9 +5,26 @@ namespace {
 
 constexpr uint64_t kMinRecordMemoryBytes = 8 * kMiB;
 
-// Includes the record's entries in the overlay of its file.
+// These include the entries in the overlay of the record's file.
+constexpr uint64_t kRecordMemoryBytes = 768;
+constexpr uint64_t kChunkMemoryBytes = 320;
+// Holes can cut a run into chunks of about this spacing.
+constexpr uint64_t kMinChunkSpacing = 16 * kKiB;
+// Journal space for changes that pass no admission, such as the writeback of a mapping and the last
+// chunk at a close, and for appends that wait between their admission and their write.
+constexpr uint64_t kMaxSlackBytes = 16 * kMiB;
+
 uint64_t EstimateMemoryBytes(const PendingRecord& record) {
-  return 768 + (320 * record.initial_chunk_count);
+  return kRecordMemoryBytes + (kChunkMemoryBytes * record.initial_chunk_count);
+}
+
+uint64_t GetMaxChunkCount(UnjournaledChanges changes) {
+  return changes.run_count + (changes.byte_count / kMinChunkSpacing);
+}
+
+uint64_t GetMaxJournalCost(UnjournaledChanges changes) {
+  return changes.byte_count +
+         ((changes.run_count + GetMaxChunkCount(changes)) * Journal::GetAppendCost(0));
 }
 
 }  // namespace
@@ -33,6 +50,25 @@ void RecordBacklog::ReleaseRecord(const PendingRecord& record) {
   const TimePoint now = GetTime();
   throttle_.RecordCommitted(record.byte_count, now - record.GetStartTime(), now);
   capacity_changed_.NotifyAll();
+}
+
+void RecordBacklog::ReplaceUnjournaledChanges(UnjournaledChanges old_share,
+                                              UnjournaledChanges new_share) {
+  unjournaled_.byte_count += new_share.byte_count - old_share.byte_count;
+  unjournaled_.run_count += new_share.run_count - old_share.run_count;
+  if (GetMaxJournalCost(new_share) < GetMaxJournalCost(old_share)) capacity_changed_.NotifyAll();
+}
+
+bool RecordBacklog::CanJournalChange(uint64_t byte_count) const {
+  const uint64_t capacity = journal_.GetCapacityBytes();
+  const uint64_t slack_bytes = std::min(capacity / 16, kMaxSlackBytes);
+  // An empty journal admits any change. One that exceeds it is journaled in parts.
+  const uint64_t new_cost = std::min(GetMaxJournalCost({byte_count, 1}), capacity / 4 * 3);
+  const uint64_t memory_bytes = memory_bytes_ + (kRecordMemoryBytes * unjournaled_.run_count) +
+                                (kChunkMemoryBytes * GetMaxChunkCount(unjournaled_));
+  return journal_.GetUsedBytes() + GetMaxJournalCost(unjournaled_) + new_cost + slack_bytes <=
+             capacity &&
+         memory_bytes + (max_memory_bytes_ / 16) <= max_memory_bytes_;
 }
 
 void RecordBacklog::ReleaseJournalSpace() {

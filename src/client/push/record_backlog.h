@@ -9,6 +9,13 @@
 
 namespace hivefs {
 
+// Changes that are accepted, or about to be, and not journaled.
+struct UnjournaledChanges {
+  uint64_t byte_count = 0;
+  // Each run of sequential writes, and each other change, can need a chunk and a record of its own.
+  uint64_t run_count = 0;
+};
+
 // The journal space and the memory that the uncommitted records of all shards hold.
 class RecordBacklog {
  public:
@@ -24,12 +31,19 @@ class RecordBacklog {
   void ReleaseJournalSpace();
   bool ExceedsMemoryLimit() const { return memory_bytes_ > max_memory_bytes_; }
 
+  // Replaces one writer's share of the unjournaled changes.
+  void ReplaceUnjournaledChanges(UnjournaledChanges old_share, UnjournaledChanges new_share);
+  // True if all unjournaled changes and one more of `byte_count` bytes can be journaled without a
+  // commit, even if the hive confirms none of their chunks.
+  bool CanJournalChange(uint64_t byte_count) const;
+
  private:
   Journal& journal_;
   WriteThrottle throttle_;
   Notifier capacity_changed_;
   const uint64_t max_memory_bytes_;
   uint64_t memory_bytes_ = 0;
+  UnjournaledChanges unjournaled_;
   absl::btree_multiset<uint64_t> positions_;
 };
 

@@ -152,7 +152,7 @@ Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operat
                           uint64_t byte_count) -> Task<Result<JournalReservation>> {
     // A new directory can be on a shard whose reply to the registration has not arrived yet.
     HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
-    HIVEFS_CO_TRY(co_await session.WaitForWriteCapacity(shard, 0));
+    HIVEFS_CO_TRY(co_await session.WaitForWriteCapacity(shard, 0, byte_count));
     while (true) {
       auto reservation =
           co_await AwaitFor(kFullPoolCheckInterval, session.ReserveJournalSpace(byte_count));

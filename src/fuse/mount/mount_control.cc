@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::string_view kStatusName = "system.hivefs.status";
 constexpr std::string_view kAcknowledgeName = "system.hivefs.acknowledge-loss";
+constexpr std::string_view kExportName = "system.hivefs.export-unreadable";
 // Followed by the timeout in milliseconds, or by nothing.
 constexpr std::string_view kDrainPrefix = "system.hivefs.drain.";
 constexpr size_t kMaxReplyBytes = 32 * kKiB;
@@ -114,13 +115,19 @@ Task<> ReplyAtDeadlineOrInterrupt(FuseRequest& request, TimePoint deadline) {
                                         FormatBacklog(status), advice)});
 }
 
-// The error is for all jobs of the host, so none of them may end it.
-Status AcknowledgeLoss(FuseRequest& request) {
+// These commands affect all jobs of the host, so none of those may give them.
+Status RunPrivilegedCommand(FuseRequest& request, std::string_view xattr_name) {
+  const bool is_export = xattr_name == kExportName;
   if (const uint32_t uid = request.GetCaller().uid; uid != 0 && uid != geteuid()) {
     return MakeError(ErrorCode::kPermissionDenied,
-                     "only root or the mount's user can acknowledge a loss, not user id {}", uid);
+                     "only root or the mount's user can {}, not user id {}",
+                     is_export ? "export unreadable files" : "acknowledge a loss", uid);
   }
-  request.filesystem().AcknowledgeLoss();
+  if (is_export) {
+    request.filesystem().ExportUnreadableFiles();
+  } else {
+    request.filesystem().AcknowledgeLoss();
+  }
   return {};
 }
 
@@ -144,13 +151,17 @@ Status AcknowledgeMountLoss(const std::string& path) {
       .status;
 }
 
+Status RequestUnreadableFileExport(const std::string& path) {
+  return HIVEFS_TRY(CallMount<DrainReply>(path, std::string(kExportName), kAnswerTimeout)).status;
+}
+
 std::string FormatBacklog(const HostStatus& status) {
   return fmt::format("{} records ({})", status.backlog_record_count,
                      FormatSize(status.backlog_bytes));
 }
 
 bool IsMountControlName(std::string_view xattr_name) {
-  return xattr_name == kStatusName || xattr_name == kAcknowledgeName ||
+  return xattr_name == kStatusName || xattr_name == kAcknowledgeName || xattr_name == kExportName ||
          xattr_name.starts_with(kDrainPrefix);
 }
 
@@ -160,8 +171,8 @@ Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, si
     SendControlReply(request, request.filesystem().GetHostStatus());
     co_return Status();
   }
-  if (xattr_name == kAcknowledgeName) {
-    SendControlReply(request, DrainReply{AcknowledgeLoss(request)});
+  if (xattr_name == kAcknowledgeName || xattr_name == kExportName) {
+    SendControlReply(request, DrainReply{RunPrivilegedCommand(request, xattr_name)});
     co_return Status();
   }
   uint32_t timeout_ms = 0;

@@ -20,6 +20,8 @@ Result<HostStatus> QueryMountStatus(const std::string& path);
 Status RequestMountDrain(const std::string& path, std::optional<Duration> timeout);
 // Lets drains succeed again after a loss of changes. Only root and the mount's user may call it.
 Status AcknowledgeMountLoss(const std::string& path);
+// See Filesystem::ExportUnreadableFiles. Only root and the mount's user may call it.
+Status RequestUnreadableFileExport(const std::string& path);
 
 // For example "3 records (1.50 MiB)".
 std::string FormatBacklog(const HostStatus& status);
