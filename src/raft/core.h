@@ -97,6 +97,9 @@ class RaftCore {
   // On the leader: whether it forms a quorum together with `followers`.
   bool HasQuorumWith(const std::vector<NodeId>& followers) const;
 
+  // Sends committed entries, which the log may have dropped, to a follower that has installed its
+  // snapshot. It precedes CompleteSnapshotTransfer.
+  void SendCommittedEntries(NodeId target, RaftPosition previous, std::vector<RaftEntry> entries);
   // `installed_index` is 0 after a failure.
   void CompleteSnapshotTransfer(NodeId target, uint64_t installed_index);
   // `attachment` is empty after a failure.

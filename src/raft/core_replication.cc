@@ -212,6 +212,18 @@ void RaftCore::ReleaseAttachments(uint64_t last_index) {
   }
 }
 
+void RaftCore::SendCommittedEntries(NodeId target, RaftPosition previous,
+                                    std::vector<RaftEntry> entries) {
+  if (!IsLeader()) return;
+  HIVEFS_CHECK(previous.index + entries.size() <= commit_index_);
+  SendMessage(target, round_,
+              RaftAppendRequest{.previous = previous,
+                                .entries = std::move(entries),
+                                .commit_index = commit_index_,
+                                .history = history_,
+                                .is_sole_voter = memberships_.committed.voters.size() == 1});
+}
+
 void RaftCore::CompleteSnapshotTransfer(NodeId target, uint64_t installed_index) {
   const auto follower = followers_.find(target);
   if (follower == followers_.end() || follower->second.mode != ReplicationMode::kSnapshot) return;

@@ -16,6 +16,10 @@ constexpr Duration kApplyTimePerStep = 20ms;  // A short command, such as a swee
 // Limits how long a write on the loop, which an iterator needs, can take.
 constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
 constexpr Duration kCatchUpPollInterval = 100ms;
+constexpr uint64_t kSpillBatchBytes = 1 * kMiB;
+constexpr Duration kSpillPollInterval = 5ms;
+constexpr Duration kSpillRetryInterval = 2s;
+constexpr int kMaxSpillAttemptCount = 10;
 constexpr Duration kCatchUpSilenceTimeout = 10s;
 constexpr Duration kLeadershipOfferTimeout = 2s;
 constexpr Duration kDivergedSnapshotRetryInterval = 30s;
@@ -365,8 +369,13 @@ void RaftGroup::TrimLog() {
   core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/false)), 0);
   if (counters.entry_bytes > budget_bytes) {
     uint64_t last_index = applied_index;
-    if (counters.entry_bytes <= services_.options.catch_up_entry_bytes) {
-      for (const uint64_t index : catch_up_indexes_) last_index = std::min(last_index, index);
+    const uint64_t catch_up_bytes = services_.options.catch_up_entry_bytes;
+    for (auto& [index, spill] : catch_ups_) {
+      if (spill && counters.entry_bytes > catch_up_bytes / 2 &&
+          spill->AppendEntries(core_.log(), index, applied_index)) {
+        index = applied_index;
+      }
+      if (counters.entry_bytes <= catch_up_bytes) last_index = std::min(last_index, index);
     }
     core_.TrimLog(std::min(last_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
                   budget_bytes / counters.group_count);
@@ -411,10 +420,13 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
   // Only once, so that two unverified voters do not keep exchanging the leadership.
   if (stores_.applied().unverified_index != 0 && !std::exchange(has_offered_leadership_, true))
     co_await OfferLeadershipBeforeSnapshot(target);
-  const auto catch_up_index = catch_up_indexes_.insert(catch_up_indexes_.end(), UINT64_MAX);
-  const absl::Cleanup release_entries = [&] { catch_up_indexes_.erase(catch_up_index); };
+  const auto catch_up = catch_ups_.emplace(catch_ups_.end());
+  const absl::Cleanup release_entries = [&] { catch_ups_.erase(catch_up); };
   std::optional slot = co_await services_.snapshot_slots.Acquire();
-  *catch_up_index = GetAppliedIndex();
+  catch_up->index = GetAppliedIndex();
+  RaftEntrySpill& spill =
+      catch_up->spill.emplace(services_.environment.GetDisk(), services_.options.spill_directory,
+                              std::min(kSpillBatchBytes, services_.options.catch_up_entry_bytes));
   const Result<uint64_t> index = co_await SendRaftSnapshot(services_, shard_, *state_machine_,
                                                            *comparer_, target, core_.term());
   slot.reset();
@@ -426,8 +438,43 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
     std::ignore = co_await comparer_->CompareReplicas();
     if (comparer_->has_diverged()) co_await SleepFor(kDivergedSnapshotRetryInterval);
   }
-  GetMutableCore().CompleteSnapshotTransfer(target, index.ok() ? *index : 0);
-  if (index.ok()) co_await WaitForCatchUp(target, *catch_up_index);
+  uint64_t matched_index = 0;
+  if (index.ok()) matched_index = co_await SendSpilledEntries(target, *index, spill);
+  catch_up->spill.reset();
+  catch_up->index = matched_index;
+  GetMutableCore().CompleteSnapshotTransfer(target, matched_index);
+  if (index.ok()) co_await WaitForCatchUp(target, catch_up->index);
+}
+
+// Returns the last index that `target` has. If the log has dropped the next, another snapshot
+// follows.
+Task<uint64_t> RaftGroup::SendSpilledEntries(NodeId target, uint64_t matched_index,
+                                             RaftEntrySpill& spill) {
+  while (matched_index < core_.log().base().index) {
+    Result<RaftEntryBatch> batch = co_await spill.TakeBatch();
+    if (!batch.ok()) break;
+    const uint64_t last_index = batch->previous.index + batch->entries.size();
+    if (last_index <= matched_index) continue;
+    if (!co_await SendEntryBatch(target, *std::move(batch))) break;
+    matched_index = last_index;
+  }
+  co_return matched_index;
+}
+
+// Returns whether `target` has acknowledged the entries.
+Task<bool> RaftGroup::SendEntryBatch(NodeId target, RaftEntryBatch batch) {
+  const uint64_t last_index = batch.previous.index + batch.entries.size();
+  for (int attempt = 0; attempt < kMaxSpillAttemptCount; ++attempt) {
+    GetMutableCore().SendCommittedEntries(target, batch.previous, batch.entries);
+    for (const TimePoint deadline = GetTime() + kSpillRetryInterval; GetTime() < deadline;) {
+      co_await SleepFor(kSpillPollInterval);
+      const RaftReplicaStatus status = core_.GetStatus();
+      const auto progress = std::ranges::find(status.followers, target, &RaftFollowerStatus::node);
+      if (progress == status.followers.end()) co_return false;
+      if (status.commit_index - progress->lag_entries >= last_index) co_return true;
+    }
+  }
+  co_return false;
 }
 
 // Advances `matched_index` until the usual limits of TrimLog suffice, or the follower has failed.

@@ -7,6 +7,7 @@
 #include <span>
 #include <tuple>
 
+#include "raft/entry_spill.h"
 #include "raft/group_writer.h"
 #include "raft/snapshot_transfer.h"
 #include "raft/stored_replica.h"
@@ -62,6 +63,12 @@ class RaftGroup final : public Replica, private RaftCoreContext {
     Promise<Status> result;
   };
 
+  // A follower that receives a snapshot, or catches up from one.
+  struct CatchUp {
+    uint64_t index = UINT64_MAX;          // It needs the later entries from the log in memory.
+    std::optional<RaftEntrySpill> spill;  // Has earlier ones, until the log suffices.
+  };
+
   TimePoint GetTime() override { return loop_.GetTime(); }
   uint64_t GenerateRandom() override { return loop_.GenerateRandom(); }
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
@@ -101,6 +108,8 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   void ScheduleTick();
   Task<> OfferLeadershipBeforeSnapshot(NodeId target);
   Task<> SendSnapshot(NodeId target);
+  Task<uint64_t> SendSpilledEntries(NodeId target, uint64_t matched_index, RaftEntrySpill& spill);
+  Task<bool> SendEntryBatch(NodeId target, RaftEntryBatch batch);
   Task<> WaitForCatchUp(NodeId follower, uint64_t& matched_index);
   Task<> LoadAttachment(RaftPosition position);
   Status MakeNotLeaderError() const;
@@ -125,8 +134,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   std::deque<Proposal> proposals_;
   uint64_t proposal_bytes_ = 0;
   std::deque<ReadBarrier> read_barriers_;
-  // For each follower that receives a snapshot or catches up from one: it needs all later entries.
-  std::list<uint64_t> catch_up_indexes_;
+  std::list<CatchUp> catch_ups_;
   bool uses_bulk_channel_ = false;
   uint64_t counted_entry_bytes_ = 0;  // This group's part of the node's sum.
   // The term, the leader, and the committed and latest memberships.

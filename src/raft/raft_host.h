@@ -15,7 +15,8 @@ namespace hivefs {
 
 struct RaftHostOptions {
   NodeId node;
-  std::string log_directory;  // Created if absent.
+  std::string log_directory;    // Created if absent.
+  std::string spill_directory;  // Exists.
   // The node has run before. A group of which it is an initial voter, and which the store lacks,
   // has then lost this replica, and is not bootstrapped again.
   bool has_held_replicas = false;
@@ -34,6 +35,7 @@ struct RaftHostOptions {
   uint64_t max_group_entry_bytes = 128 * kMiB;
   // Replaces both limits, for the sum over all groups, while a follower needs the entries that
   // follow its snapshot. Without them it would need another snapshot, which would take as long.
+  // From half of this size on, they are moved to `spill_directory`.
   uint64_t catch_up_entry_bytes = 512 * kMiB;
   // Memory, over all groups, for received attachments that are not yet durable.
   uint64_t received_attachment_bytes = 256 * kMiB;

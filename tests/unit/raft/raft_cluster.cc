@@ -40,6 +40,7 @@ Task<Status> RaftTestCluster::RunNode(uint32_t node) {
   RaftHostOptions options = options_.host;
   options.node = {node};
   options.log_directory = kLogDirectory;
+  options.spill_directory = "/";
   auto opened = HIVEFS_CO_TRY(co_await RaftHost::Open(process, store, router, options));
   RaftHost& host = process.Own(std::move(opened));
   for (uint32_t shard = 1; shard <= options_.shard_count; ++shard) {

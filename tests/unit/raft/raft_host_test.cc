@@ -401,19 +401,45 @@ TEST_F(RaftHostTest, EntryCommitsOnlyWithMajorityOfAttachments) {
 }
 
 // A known issue: the log outgrows `catch_up_entry_bytes` during each snapshot.
-TEST_F(RaftHostTest, SnapshotsAreExpectedToRepeatUnderLoad) {
-  RaftTestClusterOptions options;
-  options.host.retained_entry_bytes = 2 * kKiB;
-  options.host.max_group_entry_bytes = options.host.catch_up_entry_bytes = 2 * kKiB;
-  options.host.snapshot_page_bytes = 1;
-  StartCluster(options);
-  GetProcess(3).Kill();
-  ASSERT_TRUE(WaitForIncrements(300));
-  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
-  cluster_->StartNode(3);
+// The log grows by many times its memory during a snapshot.
+class RaftLongSnapshotTest : public RaftHostTest {
+ protected:
+  RaftLongSnapshotTest() {
+    RaftTestClusterOptions options;
+    options.host.retained_entry_bytes = 2 * kKiB;
+    options.host.max_group_entry_bytes = options.host.catch_up_entry_bytes = 2 * kKiB;
+    options.host.snapshot_page_bytes = 1;
+    StartCluster(options);
+    GetProcess(3).Kill();
+    EXPECT_TRUE(WaitForIncrements(300));
+    simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+    cluster_->StartNode(3);
+  }
+
+  bool HasSpillFile() {
+    return std::ranges::any_of(GetDisk(1).ListFiles(),
+                               [](const std::string& path) { return path.ends_with(".spill"); });
+  }
+};
+
+TEST_F(RaftLongSnapshotTest, OneSnapshotSufficesUnderLoad) {
+  ASSERT_TRUE(simulator_.RunUntil([&] { return HasSpillFile(); }));
   simulator_.RunFor(30s);
-  const uint64_t snapshot_count = GetStatistics(3).installed_snapshot_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(snapshot_count, 5), "snapshot_count");
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
+  ExpectCatchUp(3);
+  EXPECT_FALSE(HasSpillFile());
+}
+
+TEST_F(RaftLongSnapshotTest, FailedSpillCostsAnotherSnapshot) {
+  bool has_failed = false;
+  GetDisk(1).options().inject_error = [&](auto operation, const std::string& path) {
+    const bool fails = operation == SimulatedFileOperation::kWrite && path.ends_with(".spill");
+    return fails && !std::exchange(has_failed, true) ? EIO : 0;
+  };
+  simulator_.RunFor(30s);
+  ExpectCatchUp(3);
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 2U);
+  GetDisk(1).options().inject_error = nullptr;
 }
 
 TEST_F(RaftHostTest, RemovedReplicaRejoins) {
