@@ -104,9 +104,8 @@ Task<Status> Filesystem::Drain() {
 void Filesystem::AcknowledgeLoss() { host_->supervisor.AcknowledgeLoss(); }
 
 void Filesystem::ExportUnreadableFiles() {
-  const uint64_t chunk_count = host_->context.pipeline->journal().AbandonUnreadableChunks();
-  spdlog::warn("{} unreadable chunks of the journal count as damaged at their next read error",
-               chunk_count);
+  spdlog::warn("on request, unreadable chunks of the journal count as damaged");
+  host_->context.pipeline->journal().AbandonUnreadableChunks();
 }
 
 Task<Status> Filesystem::Shutdown() {

@@ -10,6 +10,7 @@ import pytest
 
 from harness.commands import run_hivefs
 from harness.files import KIB, generate_bytes, overwrite_blocks
+from harness.offline_writes import read_journal_attributes
 
 CONTENTS = {name: generate_bytes(300 * KIB, name) for name in ("first", "second", "last")}
 
@@ -80,7 +81,7 @@ def test_torn_tail_is_dropped_and_reported(cluster, mounts):
         os.fsync(file.fileno())
         time.sleep(0.5)
         image = bytearray(journal.read_bytes())
-        attributes = {name: os.getxattr(journal, name) for name in os.listxattr(journal)}
+        attributes = read_journal_attributes(journal)
         file.write(CONTENTS["last"])
         os.fsync(file.fileno())
         cluster.kill("host-0")
@@ -88,8 +89,8 @@ def test_torn_tail_is_dropped_and_reported(cluster, mounts):
     written = slice(16 * KIB, later_image.rindex(CONTENTS["last"][-64:]))
     image[written] = later_image[written]
     overwrite_blocks(journal, image)
-    for name, value in attributes.items():
-        os.setxattr(journal, name, value)
+    for attribute in attributes:
+        os.setxattr(*attribute)
 
     cluster.heal("host-0")
     cluster.start("host-0")

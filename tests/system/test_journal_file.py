@@ -84,9 +84,12 @@ def test_a_copy_that_is_restored_in_place_releases_nothing(cluster, mounts, jour
         pytest.skip("the filesystem has no extended attributes")
     with open_while_partitioned(cluster, ["log"]) as descriptors:
         copy = journal.read_bytes()
+        attributes = {name: os.getxattr(journal, name) for name in os.listxattr(journal)}
         write_durably(descriptors["log"], b"synced")
     for content in (copy, journal.read_bytes()):
         overwrite_blocks(journal, content)
+        while attributes:  # As by `rsync --inplace -X`.
+            os.setxattr(journal, *attributes.popitem())
         cluster.start("host-0")
         assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
         assert_locked(mounts[1] / "log")

@@ -7,7 +7,7 @@ import pytest
 
 from harness.commands import run_hivefs
 from harness.files import MIB, generate_bytes, overwrite_blocks
-from harness.offline_writes import open_while_partitioned, write_durably
+from harness.offline_writes import open_while_partitioned, read_journal_attributes, write_durably
 
 
 @pytest.fixture
@@ -16,7 +16,7 @@ def cluster(start_cluster):
 
 
 def read_image(path):
-    return path.read_bytes(), {name: os.getxattr(path, name) for name in os.listxattr(path)}
+    return path.read_bytes(), read_journal_attributes(path)
 
 
 @pytest.mark.xfail(reason="a snapshot keeps the journal's inode and machine", strict=False)
@@ -27,8 +27,8 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
         write_durably(descriptors["log"], b"synced")
     for content, attributes in (snapshot, read_image(journal)):
         overwrite_blocks(journal, content)
-        for name, value in attributes.items():
-            os.setxattr(journal, name, value)
+        for attribute in attributes:
+            os.setxattr(*attribute)
         cluster.start("host-0")
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")

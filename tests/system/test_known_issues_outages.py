@@ -1,11 +1,6 @@
 """Open bugs of a host whose hive is unreachable, full or restored."""
 
-import contextlib
-import os
-import signal
 import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -14,33 +9,6 @@ from harness.files import MIB, generate_bytes, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
 
 SINGLE_NODE = {"nodes": 1, "metadata_shards": 1, "chunk_shards": 1, "fault_injection": True}
-
-
-@contextlib.contextmanager
-def fill_journal(start_cluster):
-    """Yields a descriptor on a partitioned host, and a process whose write to it awaits space."""
-    cluster = start_cluster(**SINGLE_NODE, hosts=1, journal_size="2MiB")
-    mount_pid = cluster.list_targets()["host-0"]["pid"]
-    with contextlib.ExitStack() as stack, open_while_partitioned(cluster, ["file"]) as descriptors:
-        command = ["dd", "if=/dev/urandom", "bs=64K", "count=4K", "status=none"]
-        writer = stack.enter_context(subprocess.Popen(command, stdout=descriptors["file"]))
-        try:
-            time.sleep(2)
-            yield descriptors["file"], writer
-        finally:
-            os.kill(mount_pid, signal.SIGKILL)  # A subprocess would block in closing the file.
-
-
-def test_fsync_of_accepted_writes_does_not_wait_for_the_hive(start_cluster):
-    with ThreadPoolExecutor(1) as pool, fill_journal(start_cluster) as (descriptor, _):
-        pool.submit(os.fsync, descriptor).result(2)
-
-
-@pytest.mark.xfail(reason="a call that waits for journal space may take 2 s", strict=False)
-def test_a_killed_process_that_waits_for_journal_space_ends_in_half_a_second(start_cluster):
-    with fill_journal(start_cluster) as (_, writer):
-        writer.kill()
-        writer.wait(0.5)
 
 
 @pytest.mark.xfail(reason="a journal admits more than the pool's reserve", strict=False)

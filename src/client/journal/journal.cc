@@ -1,8 +1,6 @@
 #include "client/journal/journal.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -114,19 +112,15 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   LogRecovery(options.path, scan.recovery);
   const JournalOrigin origin =
       options.detects_copies ? ReadJournalOrigin(options.path) : JournalOrigin{};
-  std::shared_ptr<FileDescriptor> descriptor;
-  if (options.detects_copies) {
-    descriptor =
-        std::make_shared<FileDescriptor>(HIVEFS_CO_TRY(OpenDescriptor(options.path, O_RDONLY)));
-  }
+  std::shared_ptr<ProgressAttribute> attribute;
+  if (options.detects_copies)
+    attribute = HIVEFS_CO_TRY(ProgressAttribute::Open(options.path, origin.file));
   const auto get_progress = [&] {
     return Sequence{file.superblock().mount_epoch, scan.recovery.last_sequence.counter};
   };
-  const bool is_rolled_back = descriptor && ReadProgressAttribute(*descriptor) > get_progress();
+  const bool is_rolled_back = attribute && attribute->Read() > get_progress();
   HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan, origin, is_rolled_back));
-  if (descriptor) WriteProgressAttribute(*descriptor, get_progress());
-  // A power cut must not bring the higher value back.
-  if (is_rolled_back && fsync(descriptor->get()) != 0) co_return Status::FromErrno(errno, "fsync");
+  if (attribute) HIVEFS_CO_TRY(attribute->Reset(get_progress()));
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
   const bool has_mirror = HIVEFS_CO_TRY(co_await EnsureMirror(file, options.path));
   if (options.detects_copies && file.superblock().origin.has_marker_block == 0 &&
@@ -136,7 +130,7 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   const auto& nonces = file.superblock().mount_nonces;
   scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));
   co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),
-                                          std::move(scan.recovery), std::move(descriptor),
+                                          std::move(scan.recovery), std::move(attribute),
                                           has_mirror);
 }
 

@@ -96,9 +96,9 @@ class Journal {
   // Works from the moment of the append. Fails with kNotFound if the chunk was released and
   // overwritten, and with kCorruption if its checksum is wrong.
   virtual Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) = 0;
-  // A disk's read error can be transient. For the chunks whose last read had one, ReadChunk reports
-  // the next as kCorruption instead. Returns their number.
-  virtual uint64_t AbandonUnreadableChunks() = 0;
+  // A disk's read error can be transient, so it is no damage. After this call, ReadChunk reports
+  // the third consecutive one as kCorruption, for the chunks that the journal holds now.
+  virtual void AbandonUnreadableChunks() = 0;
 
   // No later append has a lower position.
   virtual uint64_t GetHeadPosition() const = 0;

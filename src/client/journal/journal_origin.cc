@@ -5,7 +5,6 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <optional>
@@ -20,7 +19,6 @@ namespace {
 
 // Out of the reach of a filesystem's speculative preallocation, which is up to 8 GiB in XFS.
 constexpr uint64_t kMarkerOffset = kMaxJournalBytes + (16 * kGiB);
-constexpr const char* kProgressAttributeName = "user.hivefs.progress";
 
 // Returns nullopt if the filesystem cannot tell.
 std::optional<bool> HasMarkerBlock(const FileDescriptor& file) {
@@ -67,16 +65,6 @@ bool AllocateMarkerBlock(const std::string& path) {
   return file.ok() && HasMarkerBlock(*file).has_value() &&
          fallocate(file->get(), FALLOC_FL_KEEP_SIZE, kMarkerOffset, kDiskBlockSize) == 0 &&
          fsync(file->get()) == 0 && HasMarkerBlock(*file).value_or(false);
-}
-
-Sequence ReadProgressAttribute(const FileDescriptor& file) {
-  Sequence progress;
-  const ssize_t size = fgetxattr(file.get(), kProgressAttributeName, &progress, sizeof(progress));
-  return size == sizeof(progress) ? progress : Sequence{};
-}
-
-void WriteProgressAttribute(const FileDescriptor& file, Sequence progress) {
-  fsetxattr(file.get(), kProgressAttributeName, &progress, sizeof(progress), 0);
 }
 
 }  // namespace hivefs

@@ -24,11 +24,5 @@ struct JournalOrigin {
 JournalOrigin ReadJournalOrigin(const std::string& path);
 // Returns whether the block is durable. Not every filesystem can allocate and report it.
 bool AllocateMarkerBlock(const std::string& path);
-// An extended attribute holds a mount epoch and a record counter that the file's content has
-// durably reached. A copy that overwrites the content in place leaves it unchanged. The result is
-// {0, 0} if the attribute is absent.
-Sequence ReadProgressAttribute(const FileDescriptor& file);
-// Does not sync, and has no effect on a filesystem without extended attributes.
-void WriteProgressAttribute(const FileDescriptor& file, Sequence progress);
 
 }  // namespace hivefs

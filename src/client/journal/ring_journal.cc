@@ -15,6 +15,8 @@ constexpr uint64_t kMaxGroupBytes = 2 * kMiB;
 constexpr size_t kMaxGroupRecordCount = 1024;
 // Below this size, waking a worker takes longer than the copy.
 constexpr uint64_t kMaxInlineEncodeBytes = 256 * kKiB;
+// See Journal::AbandonUnreadableChunks.
+constexpr uint64_t kAbandoningReadErrorCount = 3;
 // A value of the mark `is_new`.
 constexpr uint32_t kRegisteredAndWatching = 2;
 // The most that closing a group adds, apart from its labels.
@@ -27,12 +29,12 @@ static_assert(Journal::GetAppendCost(0) >= sizeof(JournalEntryHeader) + sizeof(C
 }  // namespace
 
 RingJournal::RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-                         JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor,
-                         bool has_mirror)
+                         JournalRecovery recovery,
+                         std::shared_ptr<ProgressAttribute> progress_attribute, bool has_mirror)
     : environment_(environment),
       options_(std::move(options)),
       file_(std::move(file)),
-      descriptor_(std::move(descriptor)),
+      progress_attribute_(std::move(progress_attribute)),
       recovery_(std::move(recovery)),
       durable_(file_.superblock()),
       version_(has_mirror ? JournalVersion::kMirrored : JournalVersion::kPlain),
@@ -284,9 +286,9 @@ bool RingJournal::CanWriteGroupInSync() const {
 // The function follows a sync, and precedes the confirmation of the records to
 // `confirmed_sequence`.
 std::function<void()> RingJournal::MakeProgressWriter(Sequence confirmed_sequence) const {
-  if (!descriptor_ || confirmed_sequence == confirmed_.sequence) return [] {};
+  if (!progress_attribute_ || confirmed_sequence == confirmed_.sequence) return [] {};
   const Sequence progress{durable_.mount_epoch, confirmed_sequence.counter};
-  return [descriptor = descriptor_, progress] { WriteProgressAttribute(*descriptor, progress); };
+  return [attribute = progress_attribute_, progress] { attribute->Advance(progress); };
 }
 
 void RingJournal::FinishSync(const Status& status) {
@@ -327,8 +329,8 @@ Task<> RingJournal::RunTimerLoop() {
 }
 
 bool RingJournal::IsSuperblockDue() const {
-  return requested_generation_ > durable_.generation || version_ != durable_.version ||
-         marks_ != durable_.marks || acknowledged_mounts_ != durable_.acknowledged_mounts ||
+  return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
+         acknowledged_mounts_ != durable_.acknowledged_mounts ||
          last_node_id_.value > durable_.last_node_id ||
          revocation_digest_ != durable_.revocation_digest ||
          reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
@@ -421,8 +423,8 @@ void RingJournal::ReleaseBefore(uint64_t position) {
   HIVEFS_CHECK(position <= head_.position);
   tail_position_ =
       std::max(tail_position_, position >= appended_position_ ? head_.position : position);
-  unreadable_chunks_.erase(unreadable_chunks_.begin(),
-                           unreadable_chunks_.lower_bound(tail_position_));
+  read_error_counts_.erase(read_error_counts_.begin(),
+                           read_error_counts_.lower_bound(tail_position_));
   if (IsSuperblockDue()) sync_requested_.NotifyAll();
   if (tail_position_ != durable_.tail_position) timer_requested_.NotifyAll();
 }
@@ -446,16 +448,12 @@ Task<Result<Buffer>> RingJournal::ReadChunk(JournalChunkLocation location) {
                         location.position);
   }
   if (bytes.status().code() != ErrorCode::kErrno) {
-    unreadable_chunks_.erase(location.position);
-  } else if (unreadable_chunks_[location.position]) {
+    read_error_counts_.erase(location.position);
+  } else if (++read_error_counts_[location.position] >= kAbandoningReadErrorCount &&
+             location.position < abandoned_position_) {
     co_return Status(ErrorCode::kCorruption, bytes.status().message());
   }
   co_return bytes;
-}
-
-uint64_t RingJournal::AbandonUnreadableChunks() {
-  for (auto& [position, is_abandoned] : unreadable_chunks_) is_abandoned = true;
-  return unreadable_chunks_.size();
 }
 
 void RingJournal::SetError(const Status& error) {

@@ -8,6 +8,7 @@
 #include "async/task_scope.h"
 #include "client/journal/journal.h"
 #include "client/journal/journal_file.h"
+#include "client/journal/progress_attribute.h"
 
 namespace hivefs {
 
@@ -21,9 +22,9 @@ namespace hivefs {
 class RingJournal final : public Journal {
  public:
   // The superblock of `file` is synced, and its synced_position is the end of `recovery`.
-  // `descriptor` is for WriteProgressAttribute, and may be null.
+  // `progress_attribute` may be null.
   RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-              JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor,
+              JournalRecovery recovery, std::shared_ptr<ProgressAttribute> progress_attribute,
               bool has_mirror);
 
   JournalId GetId() const override { return durable_.id; }
@@ -50,7 +51,7 @@ class RingJournal final : public Journal {
   bool HasFailed() const override { return !error_.ok(); }
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
-  uint64_t AbandonUnreadableChunks() override;
+  void AbandonUnreadableChunks() override { abandoned_position_ = head_.position; }
 
   uint64_t GetHeadPosition() const override { return head_.position; }
   void ReleaseBefore(uint64_t position) override;
@@ -117,7 +118,7 @@ class RingJournal final : public Journal {
   Environment& environment_;
   const JournalOptions options_;
   JournalFile file_;
-  const std::shared_ptr<FileDescriptor> descriptor_;
+  const std::shared_ptr<ProgressAttribute> progress_attribute_;
   JournalRecovery recovery_;
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
@@ -146,8 +147,8 @@ class RingJournal final : public Journal {
   std::vector<JournalRecordLabel> open_labels_;
   std::vector<JournalRecordLabel> previous_labels_;
   std::deque<std::shared_ptr<Group>> closed_groups_;  // From written_ on.
-  // The positions of the chunks whose last read failed, and whether each is abandoned.
-  std::map<uint64_t, bool> unreadable_chunks_;
+  std::map<uint64_t, uint64_t> read_error_counts_;    // Consecutive errors, by chunk position.
+  uint64_t abandoned_position_ = 0;
 
   const std::shared_ptr<JournalSpace> space_;
   bool is_syncing_ = false;

@@ -29,3 +29,9 @@ def open_while_partitioned(cluster, names, host_index=0):
 def write_durably(descriptor, content, offset=0):
     assert os.pwrite(descriptor, content, offset) == len(content)
     os.fsync(descriptor)
+
+
+def read_journal_attributes(journal):
+    """Returns the arguments of os.setxattr that restore the attributes of a journal's progress."""
+    paths = (journal, journal.parent)
+    return [(path, name, os.getxattr(path, name)) for path in paths for name in os.listxattr(path)]

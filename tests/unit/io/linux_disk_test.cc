@@ -41,6 +41,21 @@ TEST_P(LinuxDiskTest, ReadsUnalignedRangesUpToTheEnd) {
   });
 }
 
+TEST_P(LinuxDiskTest, RunsTheCallbackOnlyAfterAllWritesAndTheirSync) {
+  RunWithFile([](Disk&, File& file) -> Task<> {
+    const Buffer data = Buffer::FromString(GenerateBytes(3 * kDiskBlockSize, 4));
+    int call_count = 0;
+    const std::function<void()> count_call = [&] { ++call_count; };
+    std::vector<FileWrite> writes{{kDiskBlockSize, data.Slice(kDiskBlockSize)},
+                                  {0, data.Slice(0, kDiskBlockSize)}};
+    TakeValue(co_await file.WriteAllAndSync(writes, count_call));
+    EXPECT_EQ(TakeValue(co_await file.Read(0, data.size())), data);
+    writes.back().offset = uint64_t{1} << 63;
+    EXPECT_FALSE((co_await file.WriteAllAndSync(writes, count_call)).ok());
+    EXPECT_EQ(call_count, 1);
+  });
+}
+
 TEST_P(LinuxDiskTest, RunsMoreOperationsThanTheRingHolds) {
   RunWithFile([](Disk&, File& file) -> Task<> {
     const Buffer data = Buffer::FromString(GenerateBytes(1200 * kDiskBlockSize, 2));

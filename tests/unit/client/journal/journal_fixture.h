@@ -14,7 +14,7 @@ class JournalFixture : public SimulationTest {
 
   JournalRecovery OpenJournal() {
     journal_ = TakeValue(Await(Journal::Open(environment_, options_)));
-    simulator_.RunFor(options_.sync_delay);  // The first superblock enables the mirror.
+    TakeValue(Await(journal_->Checkpoint()));  // The first superblock enables the mirror.
     return journal_->TakeRecovery();
   }
   Status GetOpenStatus() { return Await(Journal::Open(environment_, options_)).status(); }

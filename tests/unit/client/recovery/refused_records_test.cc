@@ -58,9 +58,12 @@ TEST_F(RefusedRecordsTest, LeakNoLockWhoseUnlockAwaitsTheirFile) {
   const TestFile refused = OpenRefusedFile("/refused");
   IsolateHost();
   WriteDurably(refused, 4, " synced");
-  // The flush of these bytes waits for journal space.
-  for (uint64_t index = 1; index <= 9; ++index)
-    WriteRange(refused, index * kMiB, DrawBytes(generator_, kMiB));
+  // The flush of these bytes, which are like the writeback of a mapping, waits for journal space.
+  for (uint64_t index = 1; index <= 9; ++index) {
+    CallOnFile(refused, &Filesystem::Write, index * kMiB,
+               Buffer::FromString(DrawBytes(generator_, kMiB)),
+               WriteFlags{.ignores_capacity = true});
+  }
   const auto unlock = [&](SimulatedMount& mount) {
     return set_lock(mount, lock, LockType::kUnlock);
   };
