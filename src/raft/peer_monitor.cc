@@ -140,7 +140,12 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
       if (node.id == self_) continue;
       const std::optional heartbeat = MakeHeartbeat(*map, index, IsSparse(*map));
       if (!heartbeat) continue;
-      router_.GetEndpoint().Send(node.address, ShardId{}, *heartbeat);
+      if (IsSparse(*map) && !NeedsConnectionCheck(node.id)) {
+        router_.GetEndpoint().SendUnconfirmed(node.address, RaftNodeHeartbeatRequest::kMethod,
+                                              EncodeToBuffers(*heartbeat));
+      } else {
+        router_.GetEndpoint().Send(node.address, ShardId{}, *heartbeat);
+      }
       CountSilentInterval(*map, node);
     }
     CountCongestedIntervals();
@@ -172,6 +177,15 @@ std::optional<RaftNodeHeartbeatRequest> RaftPeerMonitor::MakeHeartbeat(const Sha
   // Also in a small pool, because the receiver's map may be newer and larger.
   if (peer.is_monitored) request.expects_heartbeats = true;
   return request;
+}
+
+// A prompt echo shows that the connection works. Otherwise the connection must detect its failure,
+// so that it is replaced or relayed.
+bool RaftPeerMonitor::NeedsConnectionCheck(NodeId node) const {
+  const MutexLock lock(mutex_);
+  const Peer& peer = peers_.at(node);
+  return !peer.is_monitored || !peer.is_alive || peer.silent_interval_count > 0 ||
+         peer.round_trip_interval_count > 1;
 }
 
 void RaftPeerMonitor::UpdateMonitoring(Peer& peer, bool is_sparse) {

@@ -63,6 +63,7 @@ class RaftPeerMonitor {
   // Starts the next interval for the node at `node_index` of `map`. Returns its heartbeat, if due.
   std::optional<RaftNodeHeartbeatRequest> MakeHeartbeat(const ShardMap& map, size_t node_index,
                                                         bool is_sparse);
+  bool NeedsConnectionCheck(NodeId node) const;
   static void UpdateMonitoring(Peer& peer, bool is_sparse);
   void CountSilentInterval(const ShardMap& map, const NodeInfo& node);
   void CountCongestedIntervals();

@@ -278,6 +278,9 @@ Task<Status> RpcConnection::WriteFrame(OutgoingRpcFrame frame) {
 
 Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
   switch (frame.header.type) {
+    case RpcFrameType::kUnconfirmedRequest:
+      unacknowledged_time_.reset();
+      [[fallthrough]];
     case RpcFrameType::kRequest:
     case RpcFrameType::kGroupedRequest: {
       RpcMemoryCharge charge(memory_account_, frame.header.payload_size);
@@ -357,7 +360,9 @@ Task<Status> RpcConnection::RunWriter() {
     co_await send_queue_.WaitForFrames();
     std::vector<OutgoingRpcFrame> batch = send_queue_.TakeBatch();
     if (batch.empty()) continue;
-    if (batch.back().header.type == RpcFrameType::kRequest) failure_detector_.RecordRequest();
+    const auto get_type = [](const OutgoingRpcFrame& frame) { return frame.header.type; };
+    if (std::ranges::count(batch, RpcFrameType::kRequest, get_type) != 0)
+      failure_detector_.RecordRequest();
     if (peer_hello_->level >= kLevel1) MarkRequestGroups(batch);
     unacknowledged_time_.reset();
     batch_taken_.NotifyAll();

@@ -110,15 +110,13 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   }
 
   void SendRaw(Destination destination, ShardId shard, Method method, BufferList request) override {
-    if (const Status status = CheckRpcPayloadSize(request); !status.ok()) {
-      spdlog::error("cannot send {}: {}", method.name, status.message());
-      return;
-    }
-    const auto connection = connections_->GetConnection(destination, method.channel);
-    if (!connection.ok()) return;
-    (*connection)
-        ->send_queue()
-        .PushOneWayRequest(MakeRequestFrame(shard, method, std::move(request)));
+    SendFrame(destination, method, MakeRequestFrame(shard, method, std::move(request)));
+  }
+
+  void SendUnconfirmed(std::string address, Method method, BufferList request) override {
+    OutgoingRpcFrame frame = MakeRequestFrame(ShardId{}, method, std::move(request));
+    frame.header.type = RpcFrameType::kUnconfirmedRequest;
+    SendFrame(std::move(address), method, std::move(frame));
   }
 
   std::unique_ptr<HandlerRegistration> ServeRaw(ShardId shard, Method method,
@@ -127,6 +125,15 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   }
 
  private:
+  void SendFrame(const Destination& destination, const Method& method, OutgoingRpcFrame frame) {
+    if (const Status status = CheckRpcPayloadSize(frame.payload); !status.ok()) {
+      spdlog::error("cannot send {}: {}", method.name, status.message());
+      return;
+    }
+    const auto connection = connections_->GetConnection(destination, method.channel);
+    if (connection.ok()) (*connection)->send_queue().PushOneWayRequest(std::move(frame));
+  }
+
   void RunOnMainLoop(Callback callback) {
     std::ignore = tasks_.Submit([callback = std::move(callback)]() mutable -> Task<> {
       callback();

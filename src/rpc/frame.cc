@@ -20,7 +20,7 @@ MutableBuffer AllocatePayload(size_t size) {
 
 Status ValidateHeader(const RpcFrameHeader& header, size_t max_payload_size) {
   if (header.type != RpcFrameType::kHello &&
-      (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kGroupedRequest)) {
+      (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kUnconfirmedRequest)) {
     return MakeError(ErrorCode::kCorruption, "malformed message: unknown frame type {}",
                      static_cast<uint32_t>(header.type));
   }

@@ -31,6 +31,7 @@ enum class RpcFrameType : uint32_t {
   kRelayRequest,    // The address of the node to which the receiver should forward the connection.
   kRelayedPeer,     // From a relay: the Identity of the other end.
   kGroupedRequest,  // A request that the next frame, also a request, belongs with. From level 1.
+  kUnconfirmedRequest,  // See RpcEndpoint::SendUnconfirmed. From level 1.
 };
 
 struct RpcFrameHeader {
@@ -41,7 +42,8 @@ struct RpcFrameHeader {
   uint64_t call_id = 0;  // 0 in a request that needs no reply.
 
   bool IsRequest() const {
-    return type == RpcFrameType::kRequest || type == RpcFrameType::kGroupedRequest;
+    return type == RpcFrameType::kRequest || type == RpcFrameType::kGroupedRequest ||
+           type == RpcFrameType::kUnconfirmedRequest;
   }
 };
 static_assert(sizeof(RpcFrameHeader) == 24 && std::endian::native == std::endian::little);

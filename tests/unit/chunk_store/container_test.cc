@@ -57,6 +57,32 @@ TEST_F(ContainerTest, ConcurrentAppendsShareASyncAndDescribeThemselves) {
   }
 }
 
+TEST_F(ContainerTest, OnlyLargeAppendsOfASustainedLoadWaitForOthers) {
+  environment_.disk().options().sync_latency = {.minimum = 10us, .maximum = 10us};
+  const ContainerRecord large_record = MakeRecord(random_.GenerateBytes(40 * kKiB));
+  const auto measure_append = [&](const ContainerRecord& record) {
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(Await(writers_.AppendRecords({record})).status());
+    return GetTime() - start_time;
+  };
+  measure_append(large_record);  // Creates the container.
+  for (int count = 0; count < 100; ++count) EXPECT_LT(measure_append(large_record), 1ms);
+
+  TaskScope load;
+  load.Spawn([&]() -> Task<> {
+    TaskScope appends;
+    while (true) {
+      appends.Spawn([&]() -> Task<> { std::ignore = co_await writers_.AppendRecords({large_record}); });
+      co_await SleepFor(1ms);
+    }
+  });
+  simulator_.RunFor(500ms);
+  const uint64_t group_count = writers_.GetGroupCount();
+  simulator_.RunFor(100ms);
+  EXPECT_LE(writers_.GetGroupCount() - group_count, 1 + (100ms / AppendPacer::kGroupInterval));
+  for (int count = 0; count < 10; ++count) EXPECT_LT(measure_append(MakeRecord("small")), 1ms);
+}
+
 TEST_F(ContainerTest, StoresADenseMessageWithoutACopy) {
   constexpr size_t kChunkSize = 100'001;
   const MutableBuffer message(kMiB, kDiskBlockSize);
