@@ -92,9 +92,13 @@ Extension<FragmentId> DecodeFragmentHeader(std::string_view bytes, Compression c
                     .index = static_cast<uint8_t>(header.index)};
 }
 
-constexpr uint64_t GetPaddingSize(uint64_t offset) { return -offset % kDiskBlockSize; }
+constexpr uint64_t GetPaddingSize(uint64_t offset, uint64_t alignment = kDiskBlockSize) {
+  return -offset % alignment;
+}
 
-Buffer GetPadding(uint64_t offset) { return {nullptr, {kPadding.data(), GetPaddingSize(offset)}}; }
+Buffer GetPadding(uint64_t offset, uint64_t alignment = kDiskBlockSize) {
+  return {nullptr, {kPadding.data(), GetPaddingSize(offset, alignment)}};
+}
 
 // Returns the leading records whose bytes lie in one allocation, in ascending order.
 std::span<const ContainerRecord> GetLeadingRun(std::span<const ContainerRecord> records) {
@@ -108,20 +112,19 @@ std::span<const ContainerRecord> GetLeadingRun(std::span<const ContainerRecord> 
   return records.first(count);
 }
 
-// Returns the aligned blocks of the received message that hold `run`, or an empty buffer if the
-// chunks should be copied instead.
-Buffer FindMessageBlocks(std::span<const ContainerRecord> run) {
+// Returns the part of the received message that holds `run`, widened to `alignment`, or an empty
+// buffer if storing it after `offset` would waste too much space.
+Buffer FindMessageBlocks(std::span<const ContainerRecord> run, uint64_t offset, size_t alignment) {
   const Buffer message = run.front().chunk.bytes.GetAllocation();
-  if (run.front().log_index == 0 || !IsBlockAligned(message)) return {};
+  if (run.front().log_index == 0 || !IsAligned(message, kDiskBlockSize)) return {};
   const Buffer& last = run.back().chunk.bytes;
-  const size_t begin =
-      (run.front().chunk.bytes.data() - message.data()) / kDiskBlockSize * kDiskBlockSize;
+  const size_t begin = (run.front().chunk.bytes.data() - message.data()) / alignment * alignment;
   const size_t end = last.data() + last.size() - message.data();
-  const size_t size = end + GetPaddingSize(end) - begin;
+  const size_t size = end + GetPaddingSize(end, alignment) - begin;
   size_t chunk_bytes = 0;
   for (const ContainerRecord& record : run) chunk_bytes += record.chunk.bytes.size();
-  return size - chunk_bytes <= chunk_bytes / kChunkBytesPerGapByte ? message.Slice(begin, size)
-                                                                   : Buffer();
+  const size_t gap_bytes = GetPaddingSize(offset, alignment) + size - chunk_bytes;
+  return gap_bytes <= chunk_bytes / kChunkBytesPerGapByte ? message.Slice(begin, size) : Buffer();
 }
 
 // Appends the bytes of `records` and the final padding to `buffers`, which end at `offset` of the
@@ -135,7 +138,10 @@ std::vector<uint32_t> AppendChunkBytes(std::span<const ContainerRecord> records,
   };
   while (offsets.size() < records.size()) {
     const auto run = GetLeadingRun(records.subspan(offsets.size()));
-    const Buffer blocks = FindMessageBlocks(run);
+    // Whole blocks need no copy on any device, but waste too much for a message of a few chunks.
+    const size_t alignment =
+        FindMessageBlocks(run, offset, kDiskBlockSize).empty() ? kSectorSize : kDiskBlockSize;
+    const Buffer blocks = FindMessageBlocks(run, offset, alignment);
     if (blocks.empty()) {
       for (const ContainerRecord& record : run) {
         offsets.push_back(offset);
@@ -143,7 +149,7 @@ std::vector<uint32_t> AppendChunkBytes(std::span<const ContainerRecord> records,
       }
       continue;
     }
-    append(GetPadding(offset));
+    append(GetPadding(offset, alignment));
     for (const ContainerRecord& record : run) {
       offsets.push_back(offset + (record.chunk.bytes.data() - blocks.data()));
     }

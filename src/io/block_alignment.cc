@@ -1,10 +1,30 @@
 #include "io/block_alignment.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+
 namespace hivefs {
 
-bool IsBlockAligned(const Buffer& segment) {
+size_t GetSegmentAlignment(int descriptor) {
+  struct statx attributes{};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
+      (attributes.stx_mask & STATX_DIOALIGN) != 0) {
+    const size_t required = std::max(attributes.stx_dio_mem_align, attributes.stx_dio_offset_align);
+    return required <= kSectorSize ? kSectorSize : kDiskBlockSize;
+  }
+  // tmpfs reports no alignment, and needs none.
+  struct statfs filesystem{};
+  const bool is_tmpfs = fstatfs(descriptor, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
+  return is_tmpfs ? kSectorSize : kDiskBlockSize;
+}
+
+bool IsAligned(const Buffer& segment, size_t alignment) {
   return segment.empty() ||
-         (reinterpret_cast<uintptr_t>(segment.data()) | segment.size()) % kDiskBlockSize == 0;
+         (reinterpret_cast<uintptr_t>(segment.data()) | segment.size()) % alignment == 0;
 }
 
 MutableBuffer CopyToAlignedBuffer(const BufferList& data) {
@@ -14,12 +34,12 @@ MutableBuffer CopyToAlignedBuffer(const BufferList& data) {
   return copy;
 }
 
-BufferList AlignSegments(const BufferList& data) {
+BufferList AlignSegments(const BufferList& data, size_t alignment) {
   BufferList aligned;
   BufferList unaligned;
   size_t offset = 0;
   for (const Buffer& segment : data) {
-    if (offset % kDiskBlockSize == 0 && IsBlockAligned(segment)) {
+    if (offset % alignment == 0 && IsAligned(segment, alignment)) {
       if (!unaligned.empty())
         aligned.push_back(CopyToAlignedBuffer(std::exchange(unaligned, {})).Share());
       aligned.push_back(segment);

@@ -57,6 +57,7 @@ class LinuxFile final : public File {
         use_io_ring_(use_io_ring),
         requires_alignment_(direct),
         is_direct_(direct && file_->EnableDirectIo()),
+        segment_alignment_(is_direct_ ? GetSegmentAlignment(file_->descriptor()) : 0),
         limiter_(is_direct_ ? limiter : nullptr) {}
 
   Future<Result<Buffer>> Read(uint64_t offset, size_t length) override {
@@ -162,10 +163,10 @@ class LinuxFile final : public File {
       vectors = MakeIoVectors(data);
     }
     const Promise<Status> promise;
-    auto write_on_thread = [file = file_, limiter = limiter_, is_direct = is_direct_, offset,
-                            data = std::move(data), mode, promise]() mutable {
+    auto write_on_thread = [file = file_, limiter = limiter_, alignment = segment_alignment_,
+                            offset, data = std::move(data), mode, promise]() mutable {
       // The copy runs here, so that it neither blocks the loop nor needs another thread.
-      if (is_direct) data = AlignSegments(data);
+      if (alignment != 0) data = AlignSegments(data, alignment);
       Status status = mode == WriteMode::kSynced ? file->WriteAndSync(offset, data)
                                                  : WriteWithinLimit(*file, limiter, offset, data);
       if (status.ok() && mode == WriteMode::kSyncedAppend) status = file->Sync();
@@ -202,6 +203,7 @@ class LinuxFile final : public File {
   const bool use_io_ring_;
   const bool requires_alignment_;
   const bool is_direct_;
+  const size_t segment_alignment_;  // 0 unless the file is direct.
   QueueDepthLimiter* const limiter_;
 };
 

@@ -96,8 +96,8 @@ class RpcEndpoint {
                                        BufferList request) = 0;
   virtual void SendRaw(Destination destination, ShardId shard, Method method,
                        BufferList request) = 0;
-  // Like SendRaw to ShardId 0, for a sender that detects a loss by itself. The connection expects no
-  // bytes in return, so it needs no ping and no timer. The peer must have level 1.
+  // Like SendRaw to ShardId 0, for a sender that detects a loss by itself. The connection expects
+  // no bytes in return, so it needs no ping and no timer. The peer must have level 1.
   virtual void SendUnconfirmed(std::string address, Method method, BufferList request) = 0;
   virtual std::unique_ptr<HandlerRegistration> ServeRaw(ShardId shard, Method method,
                                                         RawHandler handler) = 0;

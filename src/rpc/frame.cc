@@ -7,7 +7,7 @@
 namespace hivefs {
 namespace {
 
-constexpr size_t kMinAlignedPayloadSize = 64 * kKiB;
+constexpr size_t kMinAlignedPayloadSize = 32 * kKiB;
 
 // A large payload gets whole disk blocks, so that direct I/O can write it without a copy.
 MutableBuffer AllocatePayload(size_t size) {

@@ -59,6 +59,7 @@ TEST_F(ContainerTest, ConcurrentAppendsShareASyncAndDescribeThemselves) {
 
 TEST_F(ContainerTest, OnlyLargeAppendsOfASustainedLoadWaitForOthers) {
   environment_.disk().options().sync_latency = {.minimum = 10us, .maximum = 10us};
+  environment_.disk().options().access_latency = {.minimum = 10us, .maximum = 10us};
   const ContainerRecord large_record = MakeRecord(random_.GenerateBytes(40 * kKiB));
   const auto measure_append = [&](const ContainerRecord& record) {
     const TimePoint start_time = GetTime();
@@ -72,7 +73,8 @@ TEST_F(ContainerTest, OnlyLargeAppendsOfASustainedLoadWaitForOthers) {
   load.Spawn([&]() -> Task<> {
     TaskScope appends;
     while (true) {
-      appends.Spawn([&]() -> Task<> { std::ignore = co_await writers_.AppendRecords({large_record}); });
+      appends.Spawn(
+          [&]() -> Task<> { std::ignore = co_await writers_.AppendRecords({large_record}); });
       co_await SleepFor(1ms);
     }
   });
@@ -103,6 +105,27 @@ TEST_F(ContainerTest, StoresADenseMessageWithoutACopy) {
       EXPECT_EQ(scanned.at(scanned.size() - records.size() + index).location, locations[index]);
       EXPECT_EQ(*Await(table_.ReadCopies(locations))[index], records[index].chunk.bytes);
     }
+  }
+}
+
+TEST_F(ContainerTest, StoresMessagesOfOneChunkAtSectorBoundariesWithoutACopy) {
+  std::vector<ContainerRecord> records;
+  std::vector<const char*> messages;
+  for (const size_t chunk_size : {65'537, 70'001, 99'999}) {
+    const MutableBuffer message(128 * kKiB, kDiskBlockSize);
+    random_.GenerateBytes(message.size()).copy(message.data(), message.size());
+    const Buffer bytes = message.Share(77, chunk_size);
+    records.emplace_back(MakeRecord(std::string(bytes.view()))).chunk.bytes = bytes;
+    messages.push_back(message.data());
+  }
+  const BufferList segments = AlignSegments(EncodeRecordGroup({}, records).buffers, kSectorSize);
+  for (const char* message : messages)
+    EXPECT_EQ(std::ranges::count(segments, message, &Buffer::data), 1);
+  const auto locations = Await(writers_.AppendRecords(records))->locations;
+  const auto scanned = ScanRecords(locations[0].container)->records;
+  for (size_t index = 0; index < records.size(); ++index) {
+    EXPECT_EQ(scanned.at(index).location, locations[index]);
+    EXPECT_EQ(*Await(table_.ReadCopy(locations[index])), records[index].chunk.bytes);
   }
 }
 
