@@ -23,6 +23,7 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
   bool IsValid() const override { return changed_value_ || earlier_->IsValid(); }
   void Next() override {
     if (changed_value_) {
+      if (std::exchange(hides_earlier_row_, false)) earlier_->Next();
       ++change_;
     } else {
       earlier_->Next();
@@ -40,10 +41,11 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
     for (changed_value_.reset(); change_ != end_; ++change_) {
       if (earlier_->IsValid()) {
         if (earlier_->key() < *change_) return;
-        if (earlier_->key() == *change_) earlier_->Next();
+        hides_earlier_row_ = earlier_->key() == *change_;
       }
       changed_value_ = rows_.at(*change_).GetValue();
-      if (changed_value_) return;
+      if (changed_value_) return;  // Many scans end here, and need not advance the store's cursor.
+      if (std::exchange(hides_earlier_row_, false)) earlier_->Next();
     }
   }
 
@@ -51,7 +53,8 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
   const std::unique_ptr<KeyValueIterator> earlier_;
   absl::btree_set<std::string_view>::const_iterator change_;
   const absl::btree_set<std::string_view>::const_iterator end_;
-  Value changed_value_;  // Set if the current row is the buffer's.
+  Value changed_value_;             // Set if the current row is the buffer's.
+  bool hides_earlier_row_ = false;  // `earlier_` is at the key of the current row.
 };
 
 std::optional<RaftWriteBuffer::Value> RaftWriteBuffer::FindValue(std::string_view key) const {

@@ -42,6 +42,7 @@ void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t o
       MakePageKey(inode, segment, offset + 1), MakePageKey(inode, segment, segment.end + 1),
       [&](std::string_view /*key*/, const ExtentPage& runs) {
         Page page;
+        page.reserve(runs.size());
         for (ExtentRun run : runs) {
           for (; run.count > 0; --run.count, run.first.file_offset += run.first.length)
             page.push_back(run.first);
@@ -59,25 +60,45 @@ bool ContinuesRun(const ExtentRun& run, Extent extent) {
          extent == run.first;
 }
 
+// Returns how many of the non-empty `extents` belong in their first page.
+size_t CountFirstPageExtents(std::span<const Extent> extents) {
+  if (extents.size() <= kMaxPageRunCount) return extents.size();
+  // Halving the last two pages keeps insertions from splitting off tiny ones.
+  const bool is_halved = extents.size() < 2 * kMaxPageRunCount;
+  const size_t max_run_count = is_halved ? (extents.size() + 1) / 2 : kMaxPageRunCount;
+  ExtentRun run{extents.front()};
+  size_t count = 1;
+  for (size_t run_count = 1; count < std::min(extents.size(), kMaxPageExtentCount); ++count) {
+    if (ContinuesRun(run, extents[count])) {
+      ++run.count;
+    } else if (run_count++ < max_run_count) {
+      run = {extents[count]};
+    } else {
+      break;
+    }
+  }
+  return count;
+}
+
+void WritePage(Tables& tables, InodeId inode, const Segment& segment,
+               std::span<const Extent> extents) {
+  ExtentPage page;
+  page.reserve(std::min(extents.size(), kMaxPageRunCount));
+  for (const Extent& extent : extents) {
+    if (!page.empty() && ContinuesRun(page.back(), extent)) {
+      ++page.back().count;
+    } else {
+      page.push_back({extent});
+    }
+  }
+  tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
+}
+
 void WritePages(Tables& tables, InodeId inode, const Segment& segment,
                 std::span<const Extent> extents) {
   while (!extents.empty()) {
-    // Halving the last two pages keeps insertions from splitting off tiny ones.
-    const bool is_halved =
-        extents.size() > kMaxPageRunCount && extents.size() < 2 * kMaxPageRunCount;
-    const size_t max_run_count = is_halved ? (extents.size() + 1) / 2 : kMaxPageRunCount;
-    ExtentPage page = {{extents.front()}};
-    size_t count = 1;
-    for (; count < std::min(extents.size(), kMaxPageExtentCount); ++count) {
-      if (ContinuesRun(page.back(), extents[count])) {
-        ++page.back().count;
-      } else if (page.size() < max_run_count) {
-        page.push_back({extents[count]});
-      } else {
-        break;
-      }
-    }
-    tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
+    const size_t count = CountFirstPageExtents(extents);
+    WritePage(tables, inode, segment, extents.first(count));
     extents = extents.subspan(count);
   }
 }
@@ -86,7 +107,9 @@ void WritePages(Tables& tables, InodeId inode, const Segment& segment,
 Page SpliceExtents(Tables& tables, Inode& inode, const Page& extents, uint64_t begin, uint64_t end,
                    const Page& replacements) {
   Page result;
+  result.reserve(extents.size() + replacements.size() + 1);
   Page suffix;
+  suffix.reserve(extents.size());
   for (const Extent& extent : extents) {
     const bool has_prefix = extent.file_offset < begin;
     const bool has_suffix = extent.GetEnd() > end;
@@ -107,23 +130,67 @@ Page SpliceExtents(Tables& tables, Inode& inode, const Page& extents, uint64_t b
   return result;
 }
 
-void ReplaceInSegment(Tables& tables, Inode& inode, const Segment& segment, uint64_t begin,
-                      uint64_t end, const Page& replacements) {
-  begin = std::max(begin, segment.begin);
-  end = std::min(end, segment.end);
-  if (begin >= end) return;
-  Page extents;
-  std::vector<uint64_t> page_ends;
-  // A page that ends exactly at `begin` is included, so that appends fill it.
-  ScanPages(tables, inode.id, segment, std::max<uint64_t>(begin, 1) - 1, [&](const Page& page) {
-    extents.insert(extents.end(), page.begin(), page.end());
-    page_ends.push_back(page.back().GetEnd());
-    return page_ends.back() < end;
-  });
-  for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode.id, segment, page_end));
-  WritePages(tables, inode.id, segment,
-             SpliceExtents(tables, inode, extents, begin, end, replacements));
-}
+// Consecutive pages of one segment, which stay decoded while the ascending ranges of a write fall
+// into them. The result is the same as if each range had read and written its pages.
+class PageWindow {
+ public:
+  PageWindow(Tables& tables, Inode& inode) : tables_(tables), inode_(inode) {}
+
+  void ReplaceInSegment(const Segment& segment, const RangeUpdate& update) {
+    const uint64_t begin = std::max(update.offset, segment.begin);
+    const uint64_t end = std::min(update.offset + update.length, segment.end);
+    if (begin >= end) return;
+    // A page that ends exactly at `begin` is included, so that appends fill it.
+    const uint64_t offset = std::max(std::max<uint64_t>(begin, 1) - 1, segment.begin);
+    if (pages_.empty() || segment.begin != segment_.begin || offset < offset_ ||
+        GetPageEnd(pages_.back()) < end) {
+      LoadPages(segment, offset, end);
+    }
+    const auto first = std::ranges::upper_bound(pages_, offset, {}, GetPageEnd);
+    auto last = std::ranges::lower_bound(first, pages_.end(), end, {}, GetPageEnd);
+    if (last != pages_.end()) ++last;
+    Page extents = first == last ? Page() : std::move(*first);
+    for (auto page = first == last ? last : first + 1; page != last; ++page)
+      extents.insert(extents.end(), page->begin(), page->end());
+    extents = SpliceExtents(tables_, inode_, extents, begin, end, update.extents);
+    auto position = pages_.erase(first, last);
+    for (std::span<const Extent> rest = extents; !rest.empty();) {
+      const std::span<const Extent> page = rest.first(CountFirstPageExtents(rest));
+      position = pages_.emplace(position, page.begin(), page.end()) + 1;
+      rest = rest.subspan(page.size());
+    }
+  }
+
+  // Must precede every other access to the file's pages.
+  void Flush() {
+    for (const uint64_t page_end : stored_ends_)
+      tables_.Delete(MakePageKey(inode_.id, segment_, page_end));
+    for (const Page& page : pages_) WritePage(tables_, inode_.id, segment_, page);
+    stored_ends_.clear();
+    pages_.clear();
+  }
+
+ private:
+  static uint64_t GetPageEnd(const Page& page) { return page.back().GetEnd(); }
+
+  void LoadPages(const Segment& segment, uint64_t offset, uint64_t end) {
+    Flush();
+    segment_ = segment;
+    offset_ = offset;
+    ScanPages(tables_, inode_.id, segment, offset, [&](Page& page) {
+      stored_ends_.push_back(GetPageEnd(page));
+      pages_.push_back(std::move(page));
+      return stored_ends_.back() < end;
+    });
+  }
+
+  Tables& tables_;
+  Inode& inode_;
+  Segment segment_{};
+  uint64_t offset_ = 0;  // The preceding pages of the segment end at or before it.
+  std::vector<uint64_t> stored_ends_;
+  std::vector<Page> pages_;
+};
 
 bool HasManyPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end) {
   size_t page_count = 0;
@@ -242,6 +309,29 @@ bool HasHoles(const RangeUpdate& update) {
   return mapped_bytes < update.length;
 }
 
+void ReplaceRange(Tables& tables, Inode& inode, const RangeUpdate& update, PageWindow& window) {
+  if (update.length == 0) return;
+  const uint64_t end = update.offset + update.length;
+  if (inode.has_extent_pages) {
+    const bool may_detach =
+        tables.has_rules(RuleVersion::k3) ? HasHoles(update) : update.extents.empty();
+    if (may_detach) window.Flush();
+    if (may_detach && HasManyPages(tables, inode, update.offset, end)) {
+      DetachRange(tables, inode, update.offset, end);
+      if (update.extents.empty()) return;
+    }
+    for (const Segment& segment : ListSegments(inode)) window.ReplaceInSegment(segment, update);
+    return;
+  }
+  inode.inline_extents =
+      SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
+  if (inode.inline_extents.size() > kMaxInlineExtentCount) {
+    WritePages(tables, inode.id, ListSegments(inode).back(), inode.inline_extents);
+    inode.inline_extents.clear();
+    inode.has_extent_pages = true;
+  }
+}
+
 }  // namespace
 
 ExtentCollector::ExtentCollector(const Inode& inode, uint64_t offset, size_t max_count)
@@ -295,28 +385,14 @@ GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset,
   return collector.TakeReply();
 }
 
+void ReplaceExtents(Tables& tables, Inode& inode, std::span<const RangeUpdate> updates) {
+  PageWindow window(tables, inode);
+  for (const RangeUpdate& update : updates) ReplaceRange(tables, inode, update, window);
+  window.Flush();
+}
+
 void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
-  if (update.length == 0) return;
-  const uint64_t end = update.offset + update.length;
-  if (inode.has_extent_pages) {
-    const bool may_detach =
-        tables.has_rules(RuleVersion::k3) ? HasHoles(update) : update.extents.empty();
-    if (may_detach && HasManyPages(tables, inode, update.offset, end)) {
-      DetachRange(tables, inode, update.offset, end);
-      if (update.extents.empty()) return;
-    }
-    for (const Segment& segment : ListSegments(inode)) {
-      ReplaceInSegment(tables, inode, segment, update.offset, end, update.extents);
-    }
-    return;
-  }
-  inode.inline_extents =
-      SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
-  if (inode.inline_extents.size() > kMaxInlineExtentCount) {
-    WritePages(tables, inode.id, ListSegments(inode).back(), inode.inline_extents);
-    inode.inline_extents.clear();
-    inode.has_extent_pages = true;
-  }
+  ReplaceExtents(tables, inode, std::span(&update, 1));
 }
 
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {

@@ -34,6 +34,8 @@ GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset,
 // remaining pages are both too many to count, mapped_bytes includes them until their removal, and a
 // row of kOvercountTag says so.
 void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update);
+// Has the effect of one call for each of `updates`, in order.
+void ReplaceExtents(Tables& tables, Inode& inode, std::span<const RangeUpdate> updates);
 
 // Removes everything from `size` on.
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size);

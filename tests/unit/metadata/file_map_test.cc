@@ -68,6 +68,43 @@ class FileMapTest : public ShardStateTest {
   ByteMap expected_;
 };
 
+// Release 0.3.0 applies the ranges one by one, and its replicas must have the same rows.
+TEST_F(FileMapTest, RangesOfOneWriteGiveTheSamePagesAsSeparateWrites) {
+  const InodeId other_file = CreateInode("other");
+  const auto list_pages = [&](InodeId inode) {
+    std::vector<std::string> pages;
+    tables_.VisitPrefix<ExtentPage>(MakeKey(kExtentTag, inode),
+                                    [&](std::string_view /*key*/, const ExtentPage& page) {
+                                      pages.push_back(EncodeToString(page));
+                                    });
+    return pages;
+  };
+  std::mt19937 random(file_.value);
+  for (int index = 0; index < 100; ++index) {
+    WriteOperation whole{.inode = other_file};
+    const uint64_t max_gap = 1 + (random() % 200);
+    for (uint64_t offset = random() % 2000; offset < 4000; offset += random() % max_gap) {
+      const uint32_t extent_count = 1 + (random() % (random() % 20 == 0 ? 150 : 3));
+      WriteOperation write = MakeWrite(file_, offset, extent_count, 1 + (random() % 3), random());
+      std::vector<Extent>& extents = write.ranges[0].extents;
+      if (random() % 4 == 0) {
+        for (Extent& extent : extents) extent.hash = extents.front().hash;  // One run.
+      }
+      if (random() % 16 == 0) extents.clear();
+      Write(write);
+      whole.ranges.push_back(write.ranges[0]);
+      whole.min_size = std::max(whole.min_size, write.min_size);
+      offset = random() % 50 == 0 ? write.min_size / 2 : write.min_size;
+      if (whole.ranges.size() == 200) break;
+    }
+    TakeValue(Apply(MakeCommit(whole)));
+    ASSERT_EQ(list_pages(other_file), list_pages(file_)) << index;
+    ASSERT_EQ(GetInode(other_file).attributes.mapped_bytes,
+              GetInode(file_).attributes.mapped_bytes);
+  }
+  EXPECT_GT(list_pages(file_).size(), 10);
+}
+
 TEST_F(FileMapTest, InlineMapMatchesModel) { RunRandomOperations(800, 2, 30); }
 
 TEST_F(FileMapTest, PagedMapMatchesModel) { RunRandomOperations(300, 200, 2000); }

@@ -20,8 +20,8 @@ void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
   if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {
     AddRechunkRange(inode, old_size, old_size);
   }
+  ReplaceExtents(tables, inode, write.ranges);
   for (const RangeUpdate& range : write.ranges) {
-    ReplaceExtents(tables, inode, range);
     if (write.needs_rechunk) AddRechunkRange(inode, range.offset, range.offset + range.length);
   }
   ApplyWriteAttributes(write, inode);
