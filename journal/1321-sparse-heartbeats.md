@@ -21,3 +21,14 @@ probability of 1 − e^−10 if all nodes run, but take up to 10 s if only one d
 other node of a later map, so each heartbeat also goes to the oldest node.
 
 Slower heartbeats were rejected, because they delay failover.
+
+## Confirmations
+
+The transport treats a one-way message as a request that must be confirmed. So every second heartbeat drew a progress frame, and each
+started the connection's timer for two ticks. In a large pool a heartbeat now skips that while the peer's echo is prompt. A cut
+link is therefore relayed about 0.2 s later, and small pools keep the confirmations.
+
+## Result
+
+`bench/idle_cost.py`, 96 nodes on four cores of a busy machine, one run each: 2.80 cores before and 1.36 after. With 768 chunk shards, where a
+node is linked to more than half of the others, the choice of peers alone removed a third of the heartbeats.

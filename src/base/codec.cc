@@ -1,33 +1,50 @@
 #include "base/codec.h"
 
+#include <utility>
+
 namespace hivefs {
 namespace {
 
 constexpr size_t kMinSharedBufferSize = 2048;
-constexpr size_t kTypicalMessageSize = 191;
+constexpr size_t kMaxVarintSize = 10;
 constexpr size_t kAllocationBytesPerInputByte = 64;
 constexpr size_t kMinAllocationBudget = size_t{4} << 20;
 
 }  // namespace
 
-void Encoder::ReserveMessageSize() { bytes_.reserve(kTypicalMessageSize); }
+void Encoder::FlushPendingBytes() {
+  bytes_.append(pending_bytes_.data(), std::exchange(pending_size_, 0));
+}
+
+void Encoder::WriteBytes(std::string_view bytes) {
+  if (bytes.size() <= pending_bytes_.size() - pending_size_) {
+    pending_size_ += bytes.copy(pending_bytes_.data() + pending_size_, bytes.size());
+    return;
+  }
+  FlushPendingBytes();
+  bytes_.append(bytes);
+}
 
 void Encoder::WriteVarint(uint64_t value) {
-  for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
-  bytes_.push_back(static_cast<char>(value));
+  if (pending_bytes_.size() - pending_size_ < kMaxVarintSize) [[unlikely]]
+    FlushPendingBytes();
+  size_t size = pending_size_;
+  for (; value >= 0x80; value >>= 7) pending_bytes_[size++] = static_cast<char>(value | 0x80);
+  pending_bytes_[size] = static_cast<char>(value);
+  pending_size_ = size + 1;
 }
 
 void Encoder::Write(const std::string& bytes) {
   WriteVarint(bytes.size());
-  bytes_.append(bytes);
+  WriteBytes(bytes);
 }
 
 void Encoder::Write(const Buffer& buffer) {
   WriteVarint(buffer.size());
   if (buffer.size() < kMinSharedBufferSize) {
-    bytes_.append(buffer.view());
+    WriteBytes(buffer.view());
   } else {
-    shared_buffers_.emplace_back(bytes_.size(), buffer);
+    shared_buffers_.emplace_back(bytes_.size() + pending_size_, buffer);
   }
 }
 
@@ -39,7 +56,9 @@ void Encoder::Write(const Status& status) {
 }
 
 BufferList Encoder::TakeBuffers() && {
-  const Buffer bytes = Buffer::FromString(std::move(bytes_));
+  if (!bytes_.empty()) FlushPendingBytes();
+  const Buffer bytes = bytes_.empty() ? Buffer::CopyFrom({pending_bytes_.data(), pending_size_})
+                                      : Buffer::FromString(std::move(bytes_));
   BufferList segments;
   segments.reserve((2 * shared_buffers_.size()) + 1);
   size_t start = 0;
@@ -53,7 +72,10 @@ BufferList Encoder::TakeBuffers() && {
 }
 
 std::string Encoder::TakeString() && {
-  if (shared_buffers_.empty()) return std::move(bytes_);
+  if (shared_buffers_.empty()) {
+    FlushPendingBytes();
+    return std::move(bytes_);
+  }
   const BufferList segments = std::move(*this).TakeBuffers();
   std::string joined;
   joined.reserve(GetTotalSize(segments));
@@ -99,11 +121,14 @@ Status Decoder::CheckEnd() const {
 
 uint64_t Decoder::ReadVarint() {
   uint64_t value = 0;
-  for (int shift = 0; error_ == nullptr && offset_ < input_.size(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(input_[offset_++]);
+  size_t offset = error_ == nullptr ? offset_ : input_.size();
+  for (int shift = 0; offset < input_.size(); shift += 7) {
+    const auto byte = static_cast<uint8_t>(input_[offset++]);
     if (shift == 63 && byte > 1) break;
     value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
+    if (byte >= 0x80) continue;
+    offset_ = offset;
+    return value;
   }
   SetError("truncated or oversized varint");
   return 0;

@@ -18,6 +18,7 @@
 // docs/formats/evolution.md for the changes that are allowed.
 
 #include <algorithm>
+#include <array>
 #include <concepts>
 #include <cstring>
 #include <limits>
@@ -59,7 +60,7 @@ class Encoder {
     if constexpr (std::is_enum_v<T>) {
       Write(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (std::is_same_v<T, double>) {
-      bytes_.append(reinterpret_cast<const char*>(&value), sizeof(value));
+      WriteBytes({reinterpret_cast<const char*>(&value), sizeof(value)});
     } else if constexpr (std::is_unsigned_v<T>) {
       WriteVarint(value);
     } else if constexpr (std::is_integral_v<T>) {
@@ -109,13 +110,11 @@ class Encoder {
     WriteVarint(value.index());
     std::visit([this](const auto& alternative) { this->Write(alternative); }, value);
   }
-  void Write(const ChunkHash& hash) { bytes_.append(hash.view()); }
+  void Write(const ChunkHash& hash) { WriteBytes(hash.view()); }
   void Write(const std::string& bytes);
   void Write(const Buffer& buffer);
   void Write(const Status& status);
 
-  // For a result that is sent and then freed: most messages need no second allocation.
-  void ReserveMessageSize();
   // Large Buffer fields become segments of their own, with no copy.
   BufferList TakeBuffers() &&;
   std::string TakeString() &&;
@@ -130,6 +129,8 @@ class Encoder {
     return !field.has_value();
   }
   void WriteVarint(uint64_t value);
+  void WriteBytes(std::string_view bytes);
+  void FlushPendingBytes();
   template <typename Range>
   void WriteRange(const Range& elements) {
     WriteVarint(elements.size());
@@ -137,6 +138,9 @@ class Encoder {
   }
 
   std::string bytes_;
+  // The bytes that follow `bytes_`. A small value thus takes one allocation, of its exact size.
+  std::array<char, 512> pending_bytes_;
+  size_t pending_size_ = 0;
   // Each shared buffer, with the offset in bytes_ at which it belongs.
   std::vector<std::pair<size_t, Buffer>> shared_buffers_;
 };
@@ -267,7 +271,6 @@ Buffer EncodeToBuffer(const T& value) {
 template <typename T>
 BufferList EncodeToBuffers(const T& value) {
   Encoder encoder;
-  encoder.ReserveMessageSize();
   encoder.Write(value);
   return std::move(encoder).TakeBuffers();
 }

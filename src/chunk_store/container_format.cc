@@ -139,8 +139,9 @@ std::vector<uint32_t> AppendChunkBytes(std::span<const ContainerRecord> records,
   while (offsets.size() < records.size()) {
     const auto run = GetLeadingRun(records.subspan(offsets.size()));
     // Whole blocks need no copy on any device, but waste too much for a message of a few chunks.
-    const size_t alignment =
-        FindMessageBlocks(run, offset, kDiskBlockSize).empty() ? kSectorSize : kDiskBlockSize;
+    const size_t alignment = FindMessageBlocks(run, offset, kDiskBlockSize).empty()
+                                 ? kMinSegmentAlignment
+                                 : kDiskBlockSize;
     const Buffer blocks = FindMessageBlocks(run, offset, alignment);
     if (blocks.empty()) {
       for (const ContainerRecord& record : run) {

@@ -14,12 +14,12 @@ size_t GetSegmentAlignment(int descriptor) {
   if (statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
       (attributes.stx_mask & STATX_DIOALIGN) != 0) {
     const size_t required = std::max(attributes.stx_dio_mem_align, attributes.stx_dio_offset_align);
-    return required <= kSectorSize ? kSectorSize : kDiskBlockSize;
+    return required <= kMinSegmentAlignment ? kMinSegmentAlignment : kDiskBlockSize;
   }
   // tmpfs reports no alignment, and needs none.
   struct statfs filesystem{};
   const bool is_tmpfs = fstatfs(descriptor, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
-  return is_tmpfs ? kSectorSize : kDiskBlockSize;
+  return is_tmpfs ? kMinSegmentAlignment : kDiskBlockSize;
 }
 
 bool IsAligned(const Buffer& segment, size_t alignment) {

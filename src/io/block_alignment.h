@@ -7,9 +7,10 @@
 namespace hivefs {
 
 // Most devices accept segments with this alignment within a write of whole blocks.
-inline constexpr size_t kSectorSize = 512;
+inline constexpr size_t kMinSegmentAlignment = 512;
 
-// Returns kSectorSize if the open file accepts that alignment, and otherwise kDiskBlockSize.
+// Returns kMinSegmentAlignment if the open file accepts that alignment, and otherwise
+// kDiskBlockSize.
 size_t GetSegmentAlignment(int descriptor);
 // True if the address and the size of `segment` are multiples of `alignment`.
 bool IsAligned(const Buffer& segment, size_t alignment);

@@ -112,8 +112,8 @@ void RaftCore::RunTick() {
 bool RaftCore::IsQuiescent() const {
   if (recovery_) return false;
   if (!IsLeader()) {
-    return role_ == RaftRole::kFollower && leader_ && GetLink(leader_) == RaftPeerLink::kLinked &&
-           HasHealthyLeader();
+    return IsPlainFollower() && GetLink(leader_) == RaftPeerLink::kLinked &&
+           !context_.IsPeerCongested(leader_);
   }
   return step_down_time_ == kNoDeadline && !transfer_target_ && durable_index_ >= commit_index_ &&
          GetConfirmedRound() >= requested_read_round_ &&

@@ -71,6 +71,10 @@ class RaftCore {
   // Call every kRaftTickInterval unless IsQuiescent, and when a peer link may have changed.
   void RunTick();
   bool IsQuiescent() const;
+  // True for a follower that is quiescent if its leader's node is linked and not congested.
+  bool IsPlainFollower() const {
+    return !recovery_ && role_ == RaftRole::kFollower && leader_ && !HasDiscardedEntry();
+  }
   RaftOutput TakeOutput();
   // All writes up to `serial` are durable, with their attachments.
   void CompleteWrite(uint64_t serial);

@@ -162,6 +162,7 @@ RaftPlacement RaftGroup::GetPlacement() {
 }
 
 void RaftGroup::CheckPeerLinks() {
+  is_quiescent_follower_ = false;
   if (!core_.IsQuiescent()) GetMutableCore().RunTick();
 }
 
@@ -391,11 +392,16 @@ void RaftGroup::AnnounceLinks() {
   const std::tuple view(core_.term(), core_.leader(), core_.memberships().committed.position,
                         core_.membership().position);
   if (std::exchange(announced_view_, view) == view) return;
+  is_quiescent_follower_ = false;
   services_.monitor.SetLinks(shard_, core_.term(), core_.GetLinkedNodes());
 }
 
 void RaftGroup::ScheduleTick() {
-  if (tick_timer_ || (core_.IsQuiescent() && !state_machine_->IsBacklogged())) return;
+  if (tick_timer_) return;
+  const bool is_quiescent =
+      (is_quiescent_follower_ && core_.IsPlainFollower()) || core_.IsQuiescent();
+  is_quiescent_follower_ = is_quiescent && !core_.IsLeader();
+  if (is_quiescent && !state_machine_->IsBacklogged()) return;
   // Aligned deadlines let all groups of a loop share one wakeup.
   const TimePoint now = GetTime();
   const TimePoint deadline = now + kRaftTickInterval - (now.time_since_epoch() % kRaftTickInterval);

@@ -129,6 +129,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
 
   uint64_t led_term_ = 0;  // 0 unless the core led at the last step.
   bool is_leading_ = false;
+  // Set while this follower was quiescent with the leader and the term of `announced_view_`. Until
+  // those or the peer links change, its steps need not lock the node's monitor to check that again.
+  bool is_quiescent_follower_ = false;
   bool has_offered_leadership_ = false;
   bool has_undecodable_entry_ = false;
   std::deque<Proposal> proposals_;

@@ -118,7 +118,8 @@ TEST_F(ContainerTest, StoresMessagesOfOneChunkAtSectorBoundariesWithoutACopy) {
     records.emplace_back(MakeRecord(std::string(bytes.view()))).chunk.bytes = bytes;
     messages.push_back(message.data());
   }
-  const BufferList segments = AlignSegments(EncodeRecordGroup({}, records).buffers, kSectorSize);
+  const BufferList segments =
+      AlignSegments(EncodeRecordGroup({}, records).buffers, kMinSegmentAlignment);
   for (const char* message : messages)
     EXPECT_EQ(std::ranges::count(segments, message, &Buffer::data), 1);
   const auto locations = Await(writers_.AppendRecords(records))->locations;
