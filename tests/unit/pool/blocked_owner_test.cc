@@ -48,8 +48,14 @@ class OutOfSpaceOwnerTest : public OpenFileFixture<SimulationTest> {
   }
 
   void FillPool() {
-    // A node that has any space left accepts a whole upload.
-    CommitFile(1, "/directory/filler", random_.GenerateBytes(4 * kMiB));
+    // A node that has any space left accepts a whole upload. The isolation keeps the last chunk in
+    // that upload, because a later one would be refused.
+    const TestFile file = OpenPath(1, "/directory/filler");
+    simulator_.fabric().Isolate(GetProcess(1).name());
+    WriteRange(file, 0, random_.GenerateBytes(4 * kMiB));
+    CloseFile(file);
+    simulator_.fabric().HealAll();
+    DrainHost(1);
     simulator_.RunFor(2s);
   }
 
@@ -100,8 +106,9 @@ TEST_F(OutOfSpaceOwnerTest, ListingHasAFileThatWasRenamedBeforeItsUpload) {
   FillPool();
   const TestFile file = OpenPath(0, "/directory/temporary");
   WriteRange(file, 0, content_);
-  CloseFile(file);
+  // The close starts the upload. A host that has learned of the full pool renames nothing early.
   RunOnHost(0, [](auto& mount) { return mount.Rename("/directory/temporary", "/directory/file"); });
+  CloseFile(file);
   const InodeId directory =
       RunOnHost(1, [](auto& mount) { return mount.ResolvePath("/directory"); }).inode;
   EXPECT_EQ(RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); }),
