@@ -6,7 +6,8 @@ import struct
 
 import pytest
 
-from harness.commands import HIVEFS
+from harness.commands import HIVEFS, run_command
+from harness.files import KIB, MIB
 from harness.offline_writes import open_while_partitioned, write_durably
 from harness.releases import PREVIOUS_HIVEFS, start_previous_cluster
 
@@ -47,3 +48,22 @@ def test_the_previous_release_refuses_a_journal_until_a_clean_unmount(start_clus
     cluster.start("host-0")
     cluster.restart_with(PREVIOUS_HIVEFS, "host-0")
     assert (cluster.get_mount(0) / "file").read_bytes() == b"content"
+
+
+def test_a_journal_that_fills_most_of_an_xfs_disk_gets_its_mirror(start_cluster, tmp_path):
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    disk.mkdir()
+    run_command("truncate", "--size=320M", image)
+    run_command("mkfs.xfs", "-q", image)
+    if run_command("mount", "-o", "loop", image, disk, check=False).returncode != 0:
+        pytest.skip("the kernel cannot mount XFS on a loop device")
+    try:
+        cluster = start_cluster(nodes=1, hosts=1, journal_size="160MiB")
+        cluster.run_cluster_command("stop", "host-0")
+        journal = cluster.directory / "host-0/journal"
+        journal.unlink()
+        journal.symlink_to(disk / "journal")
+        cluster.start("host-0")
+        assert journal.stat().st_size == 160 * MIB + 256 * KIB
+    finally:
+        run_command("umount", "--lazy", disk)

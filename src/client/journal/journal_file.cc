@@ -167,7 +167,9 @@ Task<Status> JournalFile::Create(Disk& disk, std::string path, PoolId pool, uint
 Task<Status> JournalFile::ExtendWithZeros(uint64_t old_size, uint64_t new_size) {
   const MutableBuffer zeros(std::min(kTransferSize, new_size - old_size), kDiskBlockSize);
   std::memset(zeros.data(), 0, zeros.size());
-  Status status = co_await file_->Allocate(new_size);
+  Status status;
+  // XFS needs free space for the whole size, also if the file already has most of it.
+  if (old_size == 0) status = co_await file_->Allocate(new_size);
   for (uint64_t offset = old_size; status.ok() && offset < new_size; offset += zeros.size()) {
     status = co_await file_->Write(offset, {zeros.Share(0, new_size - offset)});
   }
