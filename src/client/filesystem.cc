@@ -50,6 +50,7 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
                           std::move(pipeline)}});
   host->tasks.Spawn(RecordShardMaps(*host->context.router, host->context.pipeline->journal()));
   HIVEFS_CO_TRY(co_await host->supervisor.Start());
+  host->names.order.AdoptInheritedChanges();
   co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));
 }

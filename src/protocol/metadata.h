@@ -79,6 +79,8 @@ struct RegisterReply {
   bool has_unreachable_changes = false;
   // Another journal of this host has not departed, so a drain must send ListOtherMounts.
   Extension<bool> has_active_journal;
+  // The last record that an incomplete entry of an earlier mount awaits.
+  Extension<Sequence> awaited_record;
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.

@@ -29,6 +29,9 @@ struct CreateOperation {
   bool acquire = true;  // The host owns the new inode, with generation 1.
   // Only in a request. With it, the hive calls InheritPermissions when the operation applies.
   Extension<uint32_t> umask;
+  // Only in a request that acquires a regular file, at node level 1. Other hosts see the name only
+  // once this durable record of the caller has committed on the shard.
+  Extension<Sequence> earlier_record;
 };
 
 // Goes to the shard of `parent`.

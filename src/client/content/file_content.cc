@@ -96,8 +96,6 @@ bool FileContent::HasUncommittedChanges() const {
   return (writer_ && writer_->IsDirty()) || GetUncommittedSequence() != Sequence{};
 }
 
-uint64_t FileContent::GetBacklogBytes() const { return view_->backlog_bytes; }
-
 Task<Result<BufferList>> FileContent::Read(uint64_t offset, size_t length) {
   return reader_->Read(offset, length);
 }

@@ -55,7 +55,6 @@ class FileContent {
   // An upper bound if uncommitted changes replace parts of the file map that are not cached.
   uint64_t GetMappedBytes() const;
   bool HasUncommittedChanges() const;
-  uint64_t GetBacklogBytes() const;
   // Of the last uncommitted record, or {0, 0}.
   Sequence GetUncommittedSequence() const;
 

@@ -21,9 +21,6 @@ namespace hivefs {
 
 class FileContent;
 
-// The rename of a new file with this many mean chunk sizes uncommitted does not wait for them.
-inline constexpr uint64_t kMinEarlyRenameChunkCount = 16;
-
 struct FilesystemOptions {
   std::vector<std::string> node_addresses;
   // By pool: the ShardMap::last_node_id that the administrator knew when adding this host.

@@ -81,6 +81,8 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   has_active_journal_ = registration.has_active_journal.value_or(false);
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
+  inherited_awaited_record_ =
+      std::min(last_sequence_, registration.awaited_record.value_or(Sequence{}));
   RemoveCommittedRecords(registration.watermark);
   std::vector<OwnedInode>& owned_inodes = registration.owned_inodes;
   PendingChunkList chunks;

@@ -42,6 +42,9 @@ class ShardPipeline {
   // See RegisterReply::has_active_journal.
   bool has_active_journal() const { return has_active_journal_; }
 
+  // See RegisterReply::awaited_record.
+  Sequence inherited_awaited_record() const { return inherited_awaited_record_; }
+
   // Queues the records of earlier mounts, before StartReplay.
   void LoadRecoveredRecords(std::vector<PendingRecord> records);
   // For a new journal id, which owns nothing: only `inodes` are inherited until it has registered.
@@ -187,6 +190,7 @@ class ShardPipeline {
   absl::flat_hash_map<InodeId, Sequence> uncommitted_sequences_;
   Sequence last_sequence_;
   Sequence watermark_;
+  Sequence inherited_awaited_record_;
   Sequence awaited_sequence_;  // Records up to this one are sent without delay.
 
   Sequence failed_sequence_;  // Of the record at which the last failed Commit stopped.

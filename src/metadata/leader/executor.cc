@@ -166,6 +166,7 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   }
   if (create != nullptr) {
     HIVEFS_CO_TRY(AddInheritedPermissions(*context_.tables.ShareInode(create->parent), plan));
+    AddEarlierRecord(key.mount.journal, plan);
   }
   if (request.permission_check) AddPermissionCheck(*request.permission_check, plan);
   AddObservedChangeTimes(request.observed_change_times, plan);
@@ -214,12 +215,17 @@ Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
   co_return PlanOperation(operation, entries, MakeInodeId(0, slot));
 }
 
-// The owner may remove the entry, as a full pool needs. Other changes, the owner's too, recall the
-// inode, which fails in a full pool, and are retried once it is complete.
+// The owner may remove the entry, as a full pool needs, or move it to one that stays hidden for at
+// least as long. Other changes, the owner's too, recall the inode, which fails in a full pool, and
+// are retried once it is complete.
 Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                             const StoredEntry& entry) {
-  if (entry.last_record.value_or(RecordId{}).journal == journal &&
-      std::holds_alternative<UnlinkOperation>(operation)) {
+  const RecordId awaited = entry.last_record.value_or(RecordId{});
+  const auto* rename = std::get_if<RenameOperation>(&operation);
+  const bool stays_hidden = rename != nullptr && rename->incomplete_file == entry.inode &&
+                            rename->last_record.sequence >= awaited.sequence;
+  if (awaited.journal == journal &&
+      (stays_hidden || std::holds_alternative<UnlinkOperation>(operation))) {
     co_return Status();
   }
   const GetInodeReply recalled = HIVEFS_CO_TRY(co_await context_.router.Call(

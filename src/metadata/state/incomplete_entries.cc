@@ -55,8 +55,10 @@ void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
 }
 
 void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode) {
-  JournalState journal = tables.GetJournal(record.journal);
-  if (record.sequence <= journal.watermark) return;
+  const JournalState& known = tables.GetJournal(record.journal);
+  if (record.sequence <= known.watermark) return;
+  if (!inode && known.incomplete_files.contains(record.sequence)) return;
+  JournalState journal = known;
   journal.incomplete_files[record.sequence] = inode;
   tables.PutJournal(record.journal, std::move(journal));
 }

@@ -2,7 +2,8 @@
 
 // A host may give a new file its name before it has committed the content (journal/143-frames.md).
 // Until then the entry is incomplete. Other hosts recall the file; if its owner is silent, they see
-// no entry and cannot change it.
+// no entry and cannot change it. A file that the host creates meanwhile must not appear before it,
+// so its entry awaits the same record (client/operations/names/name_order.h).
 
 #include <set>
 
@@ -27,7 +28,8 @@ EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request
 // Unlinks `inode` if its entry is incomplete. Call it before the inode is released.
 void RemoveIncompleteEntry(Tables& tables, const Inode& inode);
 
-// Records in the journal's state that the new entry of `inode` awaits `record`.
+// Records in the journal's state that a new entry awaits `record`. `inode` is the file whose own
+// record that is, or 0.
 void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode);
 // Call it before the stored watermark reaches `record`. Unlinks the files whose awaited record a
 // damaged or restored journal has lost.

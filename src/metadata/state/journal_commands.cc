@@ -203,6 +203,9 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
             {{ParseKeyPart<uint64_t>(key, kSecondPartOffset)}, grant.generation});
       });
   reply.locked_inodes = ListInheritedLockInodes(tables, id);
+  if (!journal.incomplete_files.empty()) {
+    reply.awaited_record = journal.incomplete_files.rbegin()->first;
+  }
   reply.has_earlier_prepares = !ListPrepareKeys(tables, id, epoch).empty();
   return reply;
 }

@@ -23,6 +23,7 @@ struct EntryStep {
   Extension<PermissionCheck> permission_check;
   Extension<InheritedPermissions> inherited_permissions;  // What a new inode has got.
   Extension<Timestamp> observed_change_time;              // See AdjustOperationTime.
+  Extension<RecordId> earlier_record;  // Like `last_record`, but not one of the file's own.
 };
 
 struct LinkPermissionCheck {

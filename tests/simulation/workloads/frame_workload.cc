@@ -1,5 +1,5 @@
-// Every host publishes files under new names. The rename of a large one does not wait for its
-// upload. A frame is whole or absent, and absent only until it is seen or its visibility is
+// Every host publishes files under new names. The rename does not wait for the upload. A frame is
+// whole or absent, and absent only until it or a later marker is seen, or its visibility is
 // promised.
 
 #include <absl/cleanup/cleanup.h>
@@ -16,6 +16,10 @@ namespace {
 class FrameWorkload final : public Workload {
  public:
   using Workload::Workload;
+
+  Task<Status> CreateFiles(SimulatedMount& mount) override {
+    return mount.MakeDirectory(directory_ + "-markers");
+  }
 
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
@@ -49,11 +53,12 @@ class FrameWorkload final : public Workload {
     Duration confirm_time = Duration::max();
     Duration first_seen_time = Duration::max();  // By another host.
     bool is_being_renamed = false;
+    std::string marker_path;
   };
 
   Task<Status> PublishFrame(SimulatedHost& host, SimulatedMount& mount) {
     if (frames_.size() == kMaxFrameCount) co_return Status();
-    const size_t size = random_.PickValue({uint64_t{1}, kMinEarlyRenameChunkCount}) *
+    const size_t size = random_.PickValue({uint64_t{1}, kLargeFileChunkCount}) *
                         context_.cluster().options().chunking.mean_size;
     Frame& frame = frames_.emplace_back(&host, std::to_string(frames_.size()),
                                         random_.GenerateBytes(size), context_.GetElapsedTime());
@@ -63,17 +68,30 @@ class FrameWorkload final : public Workload {
     const absl::Cleanup cleanup = [&] { frame.is_being_renamed = false; };
     HIVEFS_CO_TRY(co_await mount.Rename(path + ".tmp", path));
     frame.confirm_time = context_.GetElapsedTime();
+    frame.is_being_renamed = false;
+    if (random_.GenerateBool(0.5)) {
+      frame.marker_path = fmt::format("{}{}/{}.done", directory_,
+                                      random_.PickValue({"", "", "-markers"}), frame.name);
+      HIVEFS_CO_TRY(co_await (random_.GenerateBool(0.2) ? mount.MakeDirectory(frame.marker_path)
+                                                        : mount.WriteFile(frame.marker_path, "")));
+    }
     context_.ReportConfirmation(host);
     co_return Status();
   }
 
   Task<Status> ReadFrame(const SimulatedHost* reader, SimulatedMount& mount, Frame& frame) {
+    const bool has_marker =
+        !frame.marker_path.empty() && (co_await mount.ResolvePath(frame.marker_path)).ok();
     const Duration start_time = context_.GetElapsedTime();
     // A host's caches, like its kernel's, get the new name only with the reply to its rename.
     const bool overlaps_own_rename = reader == frame.host && frame.is_being_renamed;
     const Result<std::string> content = co_await mount.ReadFile(directory_ + "/" + frame.name);
     if (content.status().ToErrno() != ENOENT && HIVEFS_CO_TRY(content) != frame.content) {
       context_.ReportViolation("atomic rename", fmt::format("frame {} is partial", frame.name));
+    }
+    if (has_marker && !content.ok()) {
+      context_.ReportViolation("name order",
+                               fmt::format("the marker precedes frame {}", frame.name));
     }
     if (!overlaps_own_rename) CheckPresence(reader, frame, content.ok(), start_time);
     co_return Status();

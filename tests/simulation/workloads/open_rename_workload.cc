@@ -50,7 +50,7 @@ class OpenRenameWorkload final : public Workload {
 
   Task<Status> PublishFile(SimulatedHost& host, SimulatedMount& mount) {
     if (files_.size() == kMaxFileCount) co_return Status();
-    const size_t size = kMinEarlyRenameChunkCount * context_.cluster().options().chunking.mean_size;
+    const size_t size = kLargeFileChunkCount * context_.cluster().options().chunking.mean_size;
     TrackedFile& file = files_.emplace_back(fmt::format("{}/{}", directory_, files_.size()),
                                             random_.GenerateBytes(size));
     const FileHandleId handle =

@@ -119,7 +119,7 @@ class SalvageWorkload final : public Workload {
       const size_t chunk_size = context_.cluster().options().chunking.mean_size;
       const bool is_large = chunk_size <= 4096 && random_.GenerateBool(0.2);
       const size_t size =
-          context_.GenerateSize() + (is_large ? kMinEarlyRenameChunkCount * chunk_size : 0);
+          context_.GenerateSize() + (is_large ? kLargeFileChunkCount * chunk_size : 0);
       WrittenFile& file = files_[name] = {&host, context_.GenerateContent(size),
                                           context_.GetJournalLossCount(host)};
       const std::string temporary_path = fmt::format("{}/{}.tmp", directory, name);

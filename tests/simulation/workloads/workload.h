@@ -10,6 +10,8 @@
 
 namespace hivefs {
 
+inline constexpr uint64_t kLargeFileChunkCount = 16;
+
 using EventCounts = std::map<std::string, uint64_t>;
 
 // A host counts as connected this long after the end of a fault that affected it.

@@ -28,7 +28,7 @@ Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operati
   }
   operation.umask = umask;
   operation.acquire = is_opening || S_ISDIR(operation.mode);
-  co_return co_await CreateByRequest(change, std::move(operation));
+  co_return co_await CreateByRequest(change, std::move(operation), is_opening);
 }
 
 Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& change,
@@ -52,10 +52,20 @@ Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& chang
 }
 
 Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
-                                                             CreateOperation operation) {
+                                                             CreateOperation operation,
+                                                             bool is_opening) {
   const HostInodePointer& parent = change.participants().parent;
   InodeLocks::Guard guard(host_.creation_locks);
   co_await guard.LockInodes({parent->id()});
+  // Instead of waiting for the shard's deferred changes, a new file stays hidden as long as they
+  // do.
+  const Sequence awaited_record = context_.order.GetAwaitedRecord(change.GetParentShard());
+  if (awaited_record != Sequence{} && is_opening && context_.order.MayDefer() &&
+      host_.get_sync_mode() == SyncMode::kNone &&
+      host_.router->GetShardMap()->GetLevels().node >= kLevel1) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(awaited_record));
+    operation.earlier_record = awaited_record;
+  }
   const ExecuteReply reply = HIVEFS_CO_TRY(co_await change.SendRequest(operation));
   const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
   if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
@@ -65,6 +75,7 @@ Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
   }
   const HostInodePointer inode = context_.ownership.BeginOwnership(*state);
   host_.lost_changes.ForgetLoss(inode->id());
+  if (operation.earlier_record) AddOrderingRecord(*inode);
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
   const OwnedName name{operation.parent, operation.name};
   if (!inode->directory && !parent->IsOwned()) {

@@ -27,7 +27,8 @@ class InodeCreator {
   // Returns nullptr if the operation must be a request.
   Task<Result<HostInodePointer>> TryCreateByRecord(NameChange& change, CreateOperation operation,
                                                    uint32_t umask, bool is_opening);
-  Task<Result<HostInodePointer>> CreateByRequest(NameChange& change, CreateOperation operation);
+  Task<Result<HostInodePointer>> CreateByRequest(NameChange& change, CreateOperation operation,
+                                                 bool is_opening);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
 
   NameChangeContext& context_;

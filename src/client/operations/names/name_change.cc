@@ -32,6 +32,15 @@ Status RecheckRecord(const PermissionCheck& check, const Operation& operation,
   return replaced ? RecheckLink(check, replaced->state, new_parent->id(), {}) : Status();
 }
 
+// True if other hosts see the entry that `operation` adds only after a record on its shard.
+bool AddsHiddenEntry(const Operation& operation) {
+  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+    return create->earlier_record.has_value();
+  }
+  const auto* rename = std::get_if<RenameOperation>(&operation);
+  return rename != nullptr && rename->incomplete_file;
+}
+
 void DropUnownedEntries(HostInode& inode) {
   if (!inode.directory || inode.IsOwned()) return;
   inode.directory->entries = {};
@@ -58,6 +67,12 @@ bool IsKnownEntry(const HostInode& parent, const std::string& name, const HostIn
   if (!entry) return false;
   return target != nullptr ? entry->inode == target->id()
                            : !entry->inode && !entries.HasCollision(name);
+}
+
+void AddOrderingRecord(HostInode& file) {
+  const Attributes& attributes = file.state.attributes;
+  file.content->SetAttributes(
+      {.inode = file.id(), .access_time = attributes.access_time, .time = attributes.change_time});
 }
 
 Task<Status> RetryOutdatedResolution(std::function<Task<Status>()> start_attempt) {
@@ -140,6 +155,7 @@ Task<Result<bool>> NameChange::TryAppendParentRecord(SetAttributesOperation oper
 Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticipants participants,
                                                std::optional<PermissionCheck> permission_check) {
   if (!CanJournal(participants)) co_return false;
+  HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/true));
   const HostInodePointer& parent = participants.parent;
   const std::vector<HostInodePointer> inodes = participants.ListInodes();
   const TimePoint start_time = GetTime();
@@ -169,6 +185,7 @@ Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticip
 }
 
 Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order order) {
+  HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/false));
   const std::vector<HostInodePointer> inodes = participants_.ListInodes();
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
     const HostInodePointer parent = host_.inodes.Find(change.directory);
@@ -207,6 +224,17 @@ Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order or
     host_.inodes.UpdateCharge(*parent);
   }
   co_return reply;
+}
+
+// In a full pool, the deferred changes may be waiting for the space that a removal frees.
+Task<Status> NameChange::WaitForDeferredChanges(const Operation& operation, bool is_record) {
+  const bool is_removal = std::holds_alternative<UnlinkOperation>(operation);
+  if (is_removal && host_.pipeline->IsPoolFull()) co_return Status();
+  std::optional<ShardId> ordered_shard;
+  if (is_record || AddsHiddenEntry(operation)) ordered_shard = GetParentShard();
+  const Status status =
+      co_await context_.order.WaitForDeferredChanges(ordered_shard, NameOrder::Waiter::kOther);
+  co_return is_removal&& status.ToErrno() == ENOSPC ? Status() : status;
 }
 
 Task<Status> NameChange::WaitForEarlierRecords(HostInodePointer inode, Order order) {

@@ -8,6 +8,7 @@
 
 #include "client/inodes/metadata_reader.h"
 #include "client/inodes/ownership_manager.h"
+#include "client/operations/names/name_order.h"
 
 namespace hivefs {
 
@@ -17,6 +18,7 @@ struct NameChangeContext {
   RequestExecutor& executor;
   OwnershipManager& ownership;
   InodeLocks locks;
+  NameOrder order{*host.router, *host.pipeline};
 };
 
 // The existing inodes that an operation changes. An absent one is nullptr.
@@ -53,6 +55,8 @@ class NameChange {
 
   const NameParticipants& participants() const { return participants_; }
   const NameConditions& conditions() const { return conditions_; }
+  NameOrder& order() const { return context_.order; }
+  ShardId GetParentShard() const { return host_.GetShardOf(participants_.parent->id()); }
   bool IsOnOneShard() const;
   bool CanJournal() const { return CanJournal(participants_); }
   // True if the removal of a name of `inode`, which may be null, meets the caller's condition.
@@ -71,6 +75,7 @@ class NameChange {
   bool CanJournal(const NameParticipants& participants) const;
   Task<Result<bool>> TryAppendRecord(Operation operation, NameParticipants participants,
                                      std::optional<PermissionCheck> permission_check);
+  Task<Status> WaitForDeferredChanges(const Operation& operation, bool is_record);
   Task<Status> WaitForEarlierRecords(HostInodePointer inode, Order order);
   Task<Result<ExecuteReply>> StartAttempt(Operation operation);
 
@@ -84,6 +89,10 @@ class NameChange {
 
 // True if the host knows that `name` leads to `target`, or is available if `target` is null.
 bool IsKnownEntry(const HostInode& parent, const std::string& name, const HostInode* target);
+
+// Gives the owned `file` a record that changes nothing, and that follows all earlier ones of its
+// shard. A recall or a release of the file then waits for those, and an eviction exports it.
+void AddOrderingRecord(HostInode& file);
 
 // Repeats an attempt that fails with kFailedPrecondition, because its names were outdated.
 Task<Status> RetryOutdatedResolution(std::function<Task<Status>()> start_attempt);

@@ -45,25 +45,26 @@ Task<Result<bool>> TryRenameByRecord(HostContext& host, NameChange& change,
   co_return true;
 }
 
-// Publishes a large new file under an absent name, without waiting for its upload. If this host
+// Publishes a new file under an absent name, without waiting for its upload. If this host
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
                                   RenameOperation operation) {
   const HostInodePointer& source = change.participants().target;
   if (!source || change.participants().replaced || change.conditions().expected_orphan)
     co_return false;
-  const uint64_t min_bytes =
-      kMinEarlyRenameChunkCount * host.router->GetShardMap()->chunking.mean_size;
   if (operation.mode == RenameMode::kExchange || !source->AcceptsRecords() || !source->content ||
-      GetTime() >= source->early_rename_deadline ||
-      source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
-      !change.IsOnOneShard() || host.pipeline->IsPoolFull()) {
+      GetTime() >= source->early_rename_deadline || source->state.attributes.link_count != 1 ||
+      !change.IsOnOneShard() || !change.order().MayDefer()) {
     co_return false;
   }
   const std::shared_ptr<FileContent> content = source->content;
+  const ShardId shard = change.GetParentShard();
+  const Sequence awaited_record = change.order().GetAwaitedRecord(shard);
+  if (content->GetUncommittedSequence() < awaited_record) AddOrderingRecord(*source);
   HIVEFS_CO_TRY(co_await content->Flush());
   // The hive unlinks the file if a crash loses this record. Writes append later ones meanwhile.
   const Sequence last_sequence = content->GetUncommittedSequence();
+  if (last_sequence == Sequence{}) co_return false;
   HIVEFS_CO_TRY(co_await host.pipeline->WaitUntilDurable(last_sequence));
   // A recall has shown the file to another host, and a drain has confirmed it as committed.
   const TimePoint deadline = std::exchange(source->early_rename_deadline, {});
@@ -71,6 +72,7 @@ Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
   operation.last_record = {host.mount.journal, last_sequence};
+  change.order().RecordDeferredChange(shard, last_sequence);
   const Status status = (co_await change.SendRequest(operation)).status();
   if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
   co_return status.ok();

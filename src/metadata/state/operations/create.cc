@@ -23,6 +23,13 @@ Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
   return ValidateOperation(create);
 }
 
+void AddEarlierRecord(JournalId journal, Plan& plan) {
+  auto& create = std::get<CreateOperation>(plan.steps.back());
+  const std::optional<Sequence> sequence = std::exchange(create.earlier_record, {});
+  if (!sequence || !create.acquire || !S_ISREG(create.mode)) return;
+  std::get<EntryStep>(plan.steps.front()).earlier_record = RecordId{journal, *sequence};
+}
+
 Status CheckCreateRecord(Tables& tables, const CreateOperation& create) {
   if (GetSlot(create.inode) == GetSlot(create.parent) && tables.IsSerialAllocated(create.inode))
     return {};

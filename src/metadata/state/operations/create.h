@@ -8,6 +8,8 @@ namespace hivefs::metadata {
 Result<Plan> PlanCreate(const CreateOperation& create, const StoredEntry& entry);
 // Completes the plan of a request with what the new inode inherits from `parent`.
 Status AddInheritedPermissions(const Inode& parent, Plan& plan);
+// Moves CreateOperation::earlier_record, a record of `journal`, to the plan's entry.
+void AddEarlierRecord(JournalId journal, Plan& plan);
 // Checks that the shard has granted the inode number which a host has chosen for a record.
 Status CheckCreateRecord(Tables& tables, const CreateOperation& create);
 

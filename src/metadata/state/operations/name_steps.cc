@@ -45,8 +45,12 @@ void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
     --directory.attributes.link_count;
   }
   if (step.inode) {
-    tables.Put(key, StoredEntry{step.name, step.inode, step.type, step.last_record});
-    if (step.last_record) TrackIncompleteEntry(tables, *step.last_record, step.inode);
+    const std::optional<RecordId>& awaited_record =
+        step.last_record ? step.last_record : step.earlier_record;
+    tables.Put(key, StoredEntry{step.name, step.inode, step.type, awaited_record});
+    if (awaited_record) {
+      TrackIncompleteEntry(tables, *awaited_record, step.last_record ? step.inode : InodeId{});
+    }
     if (S_ISDIR(step.type)) ++directory.attributes.link_count;
   } else {
     tables.Delete(key);

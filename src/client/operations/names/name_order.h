@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "async/task_scope.h"
+#include "client/push/record_pipeline.h"
+
+namespace hivefs {
+
+// A change of names is deferred if it returns before other hosts can see it without this one: an
+// early rename, or a record on an inode that was acquired ahead. If this host fails, no later
+// change of names may be visible without it. For example, a manifest must not name a hidden file.
+//
+// A shard commits a host's records in order. So a later record on that shard needs no wait, and
+// neither does an entry that stays hidden until a later record. Any other change waits.
+class NameOrder {
+ public:
+  // Whether the waiting change belongs to work that gains from deferring, or may be unrelated.
+  enum class Waiter : uint8_t { kDeferring, kOther };
+
+  NameOrder(ShardRouter& router, RecordPipeline& pipeline) : router_(router), pipeline_(pipeline) {}
+
+  // Adds the incomplete entries of earlier mounts, as each shard reports them.
+  void AdoptInheritedChanges();
+
+  // False for some time after a kOther has waited, so that most such changes need no wait.
+  bool MayDefer() const { return GetTime() >= next_deferral_time_ && !pipeline_.IsPoolFull(); }
+  // A change on `shard` becomes visible when the record `sequence` commits.
+  void RecordDeferredChange(ShardId shard, Sequence sequence);
+  // Returns the last uncommitted record of a deferred change on `shard`, or {0, 0}.
+  Sequence GetAwaitedRecord(ShardId shard);
+  // Waits until the deferred changes so far are visible, except for those on `ordered_shard`.
+  // Fails as RecordPipeline::AwaitUnlessOutOfSpace does.
+  Task<Status> WaitForDeferredChanges(std::optional<ShardId> ordered_shard, Waiter waiter);
+
+ private:
+  struct DeferredChanges {
+    Sequence last_record;
+    size_t count = 0;
+  };
+
+  ShardPipeline& GetShard(ShardId id) const;
+  void RemoveVisibleChanges();
+
+  ShardRouter& router_;
+  RecordPipeline& pipeline_;
+  MountId mount_;  // Of `deferred_changes_`.
+  std::map<ShardId, DeferredChanges> deferred_changes_;
+  TimePoint next_deferral_time_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

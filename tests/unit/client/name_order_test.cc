@@ -1,0 +1,132 @@
+// No change of names by a host becomes visible before its earlier, deferred ones.
+
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+// Host 0 writes, and host 1 reads. The directory `near_` is on the root's shard, and `far_` is not.
+class NameOrderTest : public OpenFileFixture<SeededSimulationTest> {
+ protected:
+  NameOrderTest() {
+    const auto map = cluster_.router().GetShardMap();
+    for (int index = 0; near_.empty() || far_.empty(); ++index) {
+      const std::string path = fmt::format("/{}", index);
+      RunOnHost(1, [&](auto& mount) { return mount.MakeDirectory(path); });
+      const InodeId inode =
+          RunOnHost(1, [&](auto& mount) { return mount.ResolvePath(path); }).inode;
+      (map->GetMetadataShard(inode).id == map->GetMetadataShard(kRootInode).id ? near_ : far_) =
+          path;
+    }
+    CommitFile(1, "/running", "old");
+    CommitFile(0, far_ + "/manifest", "old");
+    simulator_.RunFor(5s);
+  }
+
+  void WriteFile(const std::string& path, const std::string& content) {
+    RunOnHost(0, [&](auto& mount) { return mount.WriteFile(path, content); });
+  }
+  void RenamePath(const std::string& path, const std::string& new_path) {
+    RunOnHost(0, [&](auto& mount) { return mount.Rename(path, new_path); });
+  }
+  void PublishFile(const std::string& path) {
+    WriteFile(path + ".tmp", "content of " + path);
+    RenamePath(path + ".tmp", path);
+  }
+  void CutWriterPower() { GetProcess(0).CutPower(); }
+  bool IsVisible(const std::string& path) {
+    return RunOnHost(1, [&](SimulatedMount& mount) -> Task<Result<bool>> {
+      const Status status = (co_await mount.ResolvePath(path)).status();
+      if (status.ToErrno() != ENOENT) HIVEFS_CO_TRY(status);
+      co_return status.ok();
+    });
+  }
+  void ExpectPublished(const std::string& path) {
+    ASSERT_TRUE(IsVisible(path)) << path;
+    EXPECT_EQ(ReadPath(1, path), "content of " + path);
+  }
+
+  std::string near_;
+  std::string far_;
+};
+
+TEST_P(NameOrderTest, ANewFileStaysHiddenWithAnEarlierPartAndAppearsWithIt) {
+  PublishFile("/part");
+  WriteFile(near_ + "/marker", "");
+  CutWriterPower();
+  EXPECT_FALSE(IsVisible(near_ + "/marker"));
+  EXPECT_FALSE(IsVisible("/part"));
+  const auto create_marker = [&](SimulatedMount& mount) -> Task<Status> {
+    co_return (co_await mount.Open(near_ + "/marker", O_WRONLY | O_CREAT | O_EXCL)).status();
+  };
+  EXPECT_EQ(Await(cluster_.hosts()[1].RunApplication(create_marker)).ToErrno(), EBUSY);
+  cluster_.hosts()[0].Start();
+  DrainHost(0);
+  EXPECT_TRUE(IsVisible(near_ + "/marker"));
+  ExpectPublished("/part");
+}
+
+TEST_P(NameOrderTest, AConnectedHostShowsItsHiddenFilesAtOnce) {
+  PublishFile("/part");
+  const TestFile marker = OpenPath(0, "/marker");
+  EXPECT_TRUE(IsVisible("/marker"));
+  CloseFile(marker);
+  CutWriterPower();
+  ExpectPublished("/part");
+}
+
+TEST_P(NameOrderTest, AReplacedManifestOnAnotherShardNamesNoHiddenPart) {
+  WriteFile(far_ + "/manifest.tmp", "new");
+  PublishFile("/part");
+  RenamePath(far_ + "/manifest.tmp", far_ + "/manifest");
+  CutWriterPower();
+  EXPECT_EQ(ReadPath(1, far_ + "/manifest"), "new");
+  ExpectPublished("/part");
+}
+
+TEST_P(NameOrderTest, ARemovalFollowsAnEarlierPart) {
+  PublishFile("/part");
+  RunOnHost(0, [&](auto& mount) { return mount.Remove("/running"); });
+  CutWriterPower();
+  ExpectPublished("/part");
+}
+
+TEST_P(NameOrderTest, ARecordOnAnotherShardFollowsAnEarlierPart) {
+  constexpr int kDirectoryCount = 16;  // Each is on a random shard.
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory(fmt::format("/new-{}", index)); });
+  }
+  PublishFile("/part");
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    WriteFile(fmt::format("/new-{}/marker", index), "");
+  }
+  simulator_.RunFor(100ms);
+  CutWriterPower();
+  ExpectPublished("/part");
+}
+
+TEST_P(NameOrderTest, AFileThatWasWrittenFirstAppearsInTheOrderOfTheRenames) {
+  WriteFile("/manifest.tmp", "new");
+  simulator_.RunFor(GetParam() % 2 == 0 ? 0ms : 500ms);  // The longer time commits the file.
+  PublishFile("/part");
+  RenamePath("/manifest.tmp", "/manifest");
+  const bool is_manifest_visible = GetParam() % 4 < 2 && IsVisible("/manifest");
+  CutWriterPower();
+  EXPECT_EQ(IsVisible("/manifest"), is_manifest_visible);
+  EXPECT_EQ(IsVisible("/part"), is_manifest_visible);
+}
+
+TEST_P(NameOrderTest, TheOrderOutlastsARestart) {
+  WriteFile("/part.tmp", random_.GenerateBytes(512 * kKiB));
+  RenamePath("/part.tmp", "/part");
+  RestartAfterPowerCut(0);
+  RunOnHost(0, [&](auto& mount) { return mount.ListDirectory(kRootInode); });
+  RunOnHost(0, [&](auto& mount) { return mount.Remove("/running"); });
+  CutWriterPower();
+  EXPECT_TRUE(IsVisible("/part"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NameOrderTest, testing::Range<uint64_t>(0, 8));
+
+}  // namespace
+}  // namespace hivefs
