@@ -1,7 +1,6 @@
 #include "metadata/leader/executor.h"
 
 #include "metadata/leader/read_service.h"
-#include "metadata/state/file_locks.h"
 #include "metadata/state/operations/create.h"
 #include "metadata/state/step_effects.h"
 #include "protocol/inode_update.h"
@@ -154,8 +153,13 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
 Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest& request,
                                     const std::set<InodeId>& unlinked_inodes) {
   Operation operation = request.operation;
-  const auto* lock = std::get_if<SetLockOperation>(&operation);
-  if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
+  std::optional<LockQueue::Attempt> lock_attempt;
+  if (const auto* change = std::get_if<SetLockOperation>(&operation)) {
+    FileLock lock = change->lock;
+    lock.journal = key.mount.journal;
+    lock_attempt.emplace(lock_queue_, change->inode, lock);
+    if (change->wait) co_await lock_attempt->WaitForAdmission(kLockTimeout);
+  }
 
   Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
   const auto* create = std::get_if<CreateOperation>(&operation);
@@ -189,7 +193,6 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   }
   HIVEFS_CO_TRY(
       co_await context_.Propose(ExecuteCommand{key, std::move(local_steps), std::move(outcome)}));
-  if (lock != nullptr) lock_changed_.NotifyAll();
   co_return Status();
 }
 
@@ -264,15 +267,6 @@ Task<Result<std::unique_ptr<LeaseTable::Change>>> Executor::AdmitSteps(JournalId
                                                      ListCacheGroups(context_.tables, steps));
   co_await change->AwaitRevocations();
   co_return change;
-}
-
-Task<> Executor::AwaitLock(JournalId journal, SetLockOperation operation) {
-  operation.lock.journal = journal;
-  const TimePoint deadline = GetTime() + kLockTimeout;
-  while (GetTime() < deadline &&
-         FindConflictingLock(context_.tables, operation.inode, operation.lock)) {
-    co_await AwaitUntil(deadline, lock_changed_.Wait());
-  }
 }
 
 Task<Result<std::vector<Inode>>> Executor::ReadInodes(const std::vector<InodeId>& ids) {

@@ -6,6 +6,7 @@
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/host_caller.h"
 #include "metadata/leader/lease_table.h"
+#include "metadata/leader/lock_queue.h"
 #include "metadata/leader/metadata_space.h"
 #include "metadata/leader/shard_context.h"
 
@@ -43,7 +44,6 @@ class Executor {
                                                                const Steps& steps);
   template <typename CommandType>
   Task<Result<EmptyReply>> AdmitAndPropose(JournalId journal, Steps steps, CommandType command);
-  Task<> AwaitLock(JournalId journal, SetLockOperation operation);
   Task<Result<std::vector<Inode>>> ReadInodes(const std::vector<InodeId>& ids);
 
   const ShardContext& context_;
@@ -55,7 +55,7 @@ class Executor {
   // Journal, mount epoch and request id.
   absl::flat_hash_set<std::tuple<JournalId, uint64_t, uint64_t>> running_requests_;
   Notifier request_finished_;
-  Notifier lock_changed_;
+  LockQueue lock_queue_{context_.tables};
   // Proposals run here and not in their handlers, which a closed connection may cancel.
   TaskScope scope_;
 };

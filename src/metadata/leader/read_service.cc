@@ -142,7 +142,8 @@ Task<Result<GetExtentsReply>> ReadService::Handle(GetExtentsRequest request) {
 
 Task<Result<TestLockReply>> ReadService::Handle(TestLockRequest request) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-  co_return TestLockReply{FindConflictingLock(context_.tables, request.inode, request.lock)};
+  co_return TestLockReply{
+      FindConflictingLock(ReadLocks(context_.tables, request.inode), request.lock)};
 }
 
 Task<Result<StoredEntry>> ReadService::Handle(ResolveEntryRequest request) {

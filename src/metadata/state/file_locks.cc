@@ -9,10 +9,6 @@ constexpr size_t kMaxLockCount = 16384;
 
 using Locks = std::vector<FileLock>;
 
-Locks ReadLocks(Tables& tables, InodeId inode) {
-  return tables.Find<Locks>(MakeKey(kLockTag, inode)).value_or(Locks());
-}
-
 // Only the locks of `journal` have changed.
 void WriteLocks(Tables& tables, InodeId inode, JournalId journal, const Locks& locks) {
   if (locks.empty()) {
@@ -34,9 +30,13 @@ bool HaveSameHolder(const FileLock& left, const FileLock& right) {
 
 }  // namespace
 
-std::optional<FileLock> FindConflictingLock(Tables& tables, InodeId inode, const FileLock& lock) {
+Locks ReadLocks(Tables& tables, InodeId inode) {
+  return tables.Find<Locks>(MakeKey(kLockTag, inode)).value_or(Locks());
+}
+
+std::optional<FileLock> FindConflictingLock(const Locks& locks, const FileLock& lock) {
   if (lock.type == LockType::kUnlock) return std::nullopt;
-  for (const FileLock& held : ReadLocks(tables, inode)) {
+  for (const FileLock& held : locks) {
     if (held.is_flock == lock.is_flock && !HaveSameHolder(held, lock) && held.start <= lock.last &&
         lock.start <= held.last &&
         (held.type == LockType::kExclusive || lock.type == LockType::kExclusive)) {
@@ -47,8 +47,9 @@ std::optional<FileLock> FindConflictingLock(Tables& tables, InodeId inode, const
 }
 
 Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock) {
-  if (FindConflictingLock(tables, inode, lock)) return Status::FromErrno(EAGAIN);
-  if (lock.type != LockType::kUnlock && ReadLocks(tables, inode).size() >= kMaxLockCount) {
+  const Locks locks = ReadLocks(tables, inode);
+  if (FindConflictingLock(locks, lock)) return Status::FromErrno(EAGAIN);
+  if (lock.type != LockType::kUnlock && locks.size() >= kMaxLockCount) {
     return Status::FromErrno(ENOLCK);
   }
   return {};

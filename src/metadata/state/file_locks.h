@@ -6,7 +6,9 @@
 
 namespace hivefs::metadata {
 
-std::optional<FileLock> FindConflictingLock(Tables& tables, InodeId inode, const FileLock& lock);
+std::vector<FileLock> ReadLocks(Tables& tables, InodeId inode);
+std::optional<FileLock> FindConflictingLock(const std::vector<FileLock>& locks,
+                                            const FileLock& lock);
 // EAGAIN on a conflict; ENOLCK if the inode has too many locks.
 Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock);
 // Replaces the holder's locks in the range of `lock`.

@@ -170,10 +170,10 @@ TEST_F(JournalCommandTest, UnlockSplitsARangeLock) {
   const InodeId file = CreateInode("file");
   TakeValue(Execute(kMountA, SetLockOperation{file, {LockType::kExclusive, false, 0, 99}}));
   TakeValue(Execute(kMountA, SetLockOperation{file, {LockType::kUnlock, false, 10, 19}}));
-  EXPECT_FALSE(FindConflictingLock(tables_, file, {LockType::kShared, false, 10, 19}));
-  EXPECT_TRUE(FindConflictingLock(tables_, file, {LockType::kShared, false, 9, 19}));
-  EXPECT_TRUE(FindConflictingLock(tables_, file, {LockType::kShared, false, 10, 20}));
-  EXPECT_FALSE(FindConflictingLock(tables_, file, {LockType::kExclusive, true}));
+  EXPECT_FALSE(FindConflictingLock(ReadLocks(tables_, file), {LockType::kShared, false, 10, 19}));
+  EXPECT_TRUE(FindConflictingLock(ReadLocks(tables_, file), {LockType::kShared, false, 9, 19}));
+  EXPECT_TRUE(FindConflictingLock(ReadLocks(tables_, file), {LockType::kShared, false, 10, 20}));
+  EXPECT_FALSE(FindConflictingLock(ReadLocks(tables_, file), {LockType::kExclusive, true}));
 }
 
 }  // namespace
