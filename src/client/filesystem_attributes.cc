@@ -45,6 +45,10 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
       co_return host.reader.MakeAttributeReply(*target);
     }
   }
+  NameOrder& order = host.names.order;
+  if (!change.size && order.MayDefer() && host.context.CheckWritable().ok()) {
+    co_await host.names.prefetcher.PrepareAttributeChange(target);
+  }
   // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;
   if (change.handle && target->AcceptsRecords()) pin.emplace(*target);
@@ -66,6 +70,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
                                          .modify_time = change.modify_time,
                                          .derivation = derivation};
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
+  if (target->is_acquired_ahead) order.RecordDeferredChanges(target->id());
   co_return host.reader.MakeAttributeReply(*target);
 }
 

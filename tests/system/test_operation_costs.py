@@ -74,7 +74,7 @@ OPERATIONS = {
     "shared_publish": (lambda paths, index: publish_file(paths[index % 2] / str(index)), 16, 4, 2),
     "owned_publish": (lambda paths, index: publish_in_new_directory(paths[0], index), 9, 0, 0),
     "shared_symlink": (lambda paths, index: link_and_unlink(paths[index % 2] / "x"), 8, 4, 2),
-    "cached_read": (lambda paths, _: read_file(paths[1] / "file"), 5, 0, 0),
+    "cached_read": (lambda paths, _: read_file(paths[1] / "file"), 3, 0, 0),
     "cached_stat": (lambda paths, _: (paths[1] / "file").stat(), 0, 0, 0),
     "synced_overwrite": (lambda paths, _: overwrite_file(paths[0] / "file"), 5, 0, 0),
     "remote_chmod": (lambda paths, index: (paths[1] / "file").chmod(0o600 + index % 2), 1, 1, 1),

@@ -75,7 +75,8 @@ struct HostDirectory {
   uint32_t first_open_count = 0;  // Of its files.
   uint64_t content_prefetch_cookie = 0;
   uint64_t subdirectory_prefetch_cookie = 0;
-  TimePoint listing_time;  // When an application last began to list it.
+  TimePoint listing_time;             // When an application last began to list it.
+  TimePoint next_acquire_ahead_time;  // Until then, another host may look at it again.
   bool was_file_opened = false;
 
   std::optional<EntryTarget> FindRecentLookup(const std::string& name) const {
@@ -100,8 +101,9 @@ struct HostInode {
   Notifier changed;  // The ownership, handles, locks or prefetch.
 
   OwnershipState ownership = OwnershipState::kUnowned;
-  bool is_in_transition = false;  // See OwnershipManager::Transition.
-  uint32_t pin_count = 0;         // Changes in progress that need the ownership to stay.
+  bool is_in_transition = false;   // See OwnershipManager::Transition.
+  bool is_acquired_ahead = false;  // See OwnershipPrefetcher.
+  uint32_t pin_count = 0;          // Changes in progress that need the ownership to stay.
   bool has_locks = false;
   std::unique_ptr<OwnedName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;

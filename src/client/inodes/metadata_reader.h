@@ -33,6 +33,10 @@ class MetadataReader {
   // The entries have no views: the inodes go to the cache. An empty result is the end.
   Task<Result<std::vector<DirectoryEntry>>> ListEntries(HostInodePointer parent,
                                                         uint64_t after_cookie, size_t max_count);
+  // True if all entries of `parent` are cached and current.
+  bool HasCompleteListing(const HostInode& parent) {
+    return parent.directory->entries.IsComplete() && HasCurrentEntries(parent);
+  }
   // Caches the start of a listing, unless it is cached or being read.
   Task<> PrefetchFirstPage(HostInodePointer parent, size_t max_count);
 

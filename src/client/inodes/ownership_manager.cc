@@ -9,6 +9,7 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr Duration kMinYieldDelay = 2ms;
 constexpr Duration kMaxYieldDelay = 500ms;
+constexpr Duration kAcquireAheadPause = 2s;
 constexpr Duration kVersionQueryTimeout = 3s;
 
 }  // namespace
@@ -113,6 +114,9 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
     inode->ownership = OwnershipState::kOwned;
     co_return drained;
   }
+  if (inode->directory && reason != ReleaseReason::kIdle) {
+    inode->directory->next_acquire_ahead_time = GetTime() + kAcquireAheadPause;
+  }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
   const TimePoint start_time = GetTime();
@@ -148,6 +152,7 @@ void OwnershipManager::EndOwnership(HostInode& inode) {
   host_.inodes.ForgetOwnedName(inode);
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
+  inode.is_acquired_ahead = false;
   inode.append_yield_deadline = {};
   inode.first_declined_append_time = kNoDeadline;
   inode.has_unversioned_changes = inode.handles.empty();

@@ -39,6 +39,11 @@ class OwnershipManager {
   // `state` is owned by this host: the reply to a create or an acquire, or a journaled create.
   HostInodePointer BeginOwnership(const Inode& state);
 
+  // True if the host owns `inode`, or has created it and no other host has ever changed it.
+  bool IsPrivate(const HostInode& inode) const {
+    return inode.IsOwned() || inode.state.sole_writer == host_.mount.journal;
+  }
+
   static bool CanHandlesYield(const HostInode& inode, ReleaseReason reason);
   // The same, and no change is in progress.
   static bool CanRelease(const HostInode& inode, ReleaseReason reason);

@@ -1,6 +1,7 @@
 #include "client/push/shard_pipeline.h"
 
 #include "async/wait.h"
+#include "client/push/record_entries.h"
 #include "client/push/registration.h"
 
 namespace hivefs {
@@ -42,6 +43,10 @@ ShardPipeline::ShardPipeline(ShardId id, const MountId& mount, ShardRouter& rout
 void ShardPipeline::LoadRecoveredRecords(std::vector<PendingRecord> records) {
   HIVEFS_CHECK(!is_registered_);
   for (PendingRecord& record : records) {
+    // A directory's first ownership is that of its creation.
+    if (record.payload.record.generation > 1 && !ListEntryChanges(record.payload).empty()) {
+      inherited_awaited_record_ = record.GetSequence();
+    }
     AcceptChange(record.byte_count);
     EnqueueRecord(std::move(record));
   }
@@ -81,8 +86,8 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   has_active_journal_ = registration.has_active_journal.value_or(false);
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
-  inherited_awaited_record_ =
-      std::min(last_sequence_, registration.awaited_record.value_or(Sequence{}));
+  inherited_awaited_record_ = std::clamp(registration.awaited_record.value_or(Sequence{}),
+                                         inherited_awaited_record_, last_sequence_);
   RemoveCommittedRecords(registration.watermark);
   std::vector<OwnedInode>& owned_inodes = registration.owned_inodes;
   PendingChunkList chunks;

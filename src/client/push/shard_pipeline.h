@@ -42,7 +42,8 @@ class ShardPipeline {
   // See RegisterReply::has_active_journal.
   bool has_active_journal() const { return has_active_journal_; }
 
-  // See RegisterReply::awaited_record.
+  // The last record of an earlier mount that a deferred change of names awaits (NameOrder). Only
+  // the registration reports those of incomplete entries.
   Sequence inherited_awaited_record() const { return inherited_awaited_record_; }
 
   // Queues the records of earlier mounts, before StartReplay.

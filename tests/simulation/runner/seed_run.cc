@@ -148,6 +148,7 @@ class SeedRun {
         {"revival", CreateRevivalWorkload, 0.4},
         {"move", CreateMoveWorkload, 0.15},
         {"removal", CreateRemovalWorkload, 0.15},
+        {"rewrite", CreateRewriteWorkload, 0.15},
         {"conflict", CreateNameConflictWorkload, 0.25},
         {"open-rename", CreateOpenRenameWorkload, has_large_chunks ? 0 : 0.2},
         {"lock", CreateLockWorkload, 0.15},

@@ -147,6 +147,7 @@ std::unique_ptr<Workload> CreateNameConflictWorkload(WorkloadContext& context,
                                                      std::string directory);
 std::unique_ptr<Workload> CreateOpenRenameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRemovalWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateRewriteWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory);

@@ -61,6 +61,10 @@ std::vector<InodeId> NameParticipants::ListInodeIds() const {
   return ids;
 }
 
+bool NameParticipants::IsAnyAcquiredAhead() const {
+  return std::ranges::any_of(ListInodes(), &HostInode::is_acquired_ahead);
+}
+
 bool IsKnownEntry(const HostInode& parent, const std::string& name, const HostInode* target) {
   const DirectoryCache& entries = parent.directory->entries;
   const std::optional<EntryTarget> entry = entries.Find(name);
@@ -141,7 +145,15 @@ bool NameChange::CanJournal(const NameParticipants& participants) const {
                              : inode->state.attributes.link_count < kMaxLinkCount);
   };
   return AreOnOneShard(host_, participants.ListInodeIds()) &&
-         std::ranges::all_of(participants.ListInodes(), accepts_record);
+         std::ranges::all_of(participants.ListInodes(), accepts_record) &&
+         (!participants.IsAnyAcquiredAhead() || context_.order.MayDefer());
+}
+
+Task<> NameChange::PrepareRemoval(HostInodePointer directory, HostInodePointer file,
+                                  std::string name) {
+  if (file && !file->directory && IsOnOneShard() && context_.order.MayDefer()) {
+    co_await context_.prefetcher.PrepareRemoval(directory, file, name);
+  }
 }
 
 Task<Result<bool>> NameChange::TryAppendRecord(Operation operation) {
@@ -175,6 +187,9 @@ Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticip
       host_.pipeline->Append(std::move(reservation), std::move(operation),
                              parent->state.owner.generation, targets.ListInodeIds());
   for (const HostInodePointer& inode : inodes) inode->last_name_sequence = sequence;
+  if (participants.IsAnyAcquiredAhead()) {
+    context_.order.RecordDeferredChange(GetParentShard(), sequence);
+  }
   // A program that fills a subdirectory returns to its ancestors, so those are not idle.
   for (HostInodePointer ancestor = host_.inodes.Find(parent->state.parent);
        ancestor && ancestor->IsOwned() && ancestor->last_change_time < start_time;
@@ -232,8 +247,9 @@ Task<Status> NameChange::WaitForDeferredChanges(const Operation& operation, bool
   if (is_removal && host_.pipeline->IsPoolFull()) co_return Status();
   std::optional<ShardId> ordered_shard;
   if (is_record || AddsHiddenEntry(operation)) ordered_shard = GetParentShard();
-  const Status status =
-      co_await context_.order.WaitForDeferredChanges(ordered_shard, NameOrder::Waiter::kOther);
+  const auto waiter = participants_.IsAnyAcquiredAhead() ? NameOrder::Waiter::kDeferring
+                                                         : NameOrder::Waiter::kOther;
+  const Status status = co_await context_.order.WaitForDeferredChanges(ordered_shard, waiter);
   co_return is_removal&& status.ToErrno() == ENOSPC ? Status() : status;
 }
 

@@ -9,6 +9,7 @@
 #include "client/inodes/metadata_reader.h"
 #include "client/inodes/ownership_manager.h"
 #include "client/operations/names/name_order.h"
+#include "client/operations/ownership_prefetcher.h"
 
 namespace hivefs {
 
@@ -18,6 +19,7 @@ struct NameChangeContext {
   RequestExecutor& executor;
   OwnershipManager& ownership;
   InodeLocks locks;
+  OwnershipPrefetcher prefetcher{host.inodes, locks, reader, ownership};
   NameOrder order{*host.router, *host.pipeline};
 };
 
@@ -31,6 +33,8 @@ struct NameParticipants {
   // These omit the absent inodes, and keep the order of the fields.
   std::vector<HostInodePointer> ListInodes() const;
   std::vector<InodeId> ListInodeIds() const;
+  // A record of these replaces a request, so it is a deferred change for NameOrder.
+  bool IsAnyAcquiredAhead() const;
 };
 
 // One attempt at a change of names. It locks every inode that it changes, from its checks until it
@@ -62,6 +66,9 @@ class NameChange {
   // True if the removal of a name of `inode`, which may be null, meets the caller's condition.
   bool MatchesOrphan(const HostInode* inode) const;
 
+  // May acquire `file`, which is about to lose `name` in the participant `directory`, so that the
+  // change can be a record.
+  Task<> PrepareRemoval(HostInodePointer directory, HostInodePointer file, std::string name);
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation);
   // Journals `operation`, which changes only the parent, without the caller's permission check.

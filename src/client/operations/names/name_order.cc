@@ -16,6 +16,7 @@ constexpr size_t kChangeCountPerPush = 64;
 
 void NameOrder::AdoptInheritedChanges() {
   for (const ShardInfo& shard : router_.GetShardMap()->metadata_shards) {
+    RecordDeferredChange(shard.id, GetShard(shard.id).inherited_awaited_record());
     scope_.Spawn([this, id = shard.id]() -> Task<> {
       if (!(co_await pipeline_.WaitUntilRegistered(id)).ok()) co_return;
       RecordDeferredChange(id, GetShard(id).inherited_awaited_record());
@@ -28,6 +29,11 @@ void NameOrder::RecordDeferredChange(ShardId shard, Sequence sequence) {
   DeferredChanges& changes = deferred_changes_[shard];
   changes.last_record = std::max(changes.last_record, sequence);
   if (++changes.count % kChangeCountPerPush == 0) GetShard(shard).ExpediteChunks();
+}
+
+void NameOrder::RecordDeferredChanges(InodeId inode) {
+  const ShardPipeline& shard = pipeline_.session().GetShard(inode);
+  RecordDeferredChange(shard.id(), shard.GetUncommittedSequence(inode));
 }
 
 Sequence NameOrder::GetAwaitedRecord(ShardId shard) {

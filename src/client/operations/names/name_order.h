@@ -20,13 +20,15 @@ class NameOrder {
 
   NameOrder(ShardRouter& router, RecordPipeline& pipeline) : router_(router), pipeline_(pipeline) {}
 
-  // Adds the incomplete entries of earlier mounts, as each shard reports them.
+  // Adds the deferred changes of earlier mounts.
   void AdoptInheritedChanges();
 
   // False for some time after a kOther has waited, so that most such changes need no wait.
   bool MayDefer() const { return GetTime() >= next_deferral_time_ && !pipeline_.IsPoolFull(); }
   // A change on `shard` becomes visible when the record `sequence` commits.
   void RecordDeferredChange(ShardId shard, Sequence sequence);
+  // The uncommitted records of `inode` are deferred changes.
+  void RecordDeferredChanges(InodeId inode);
   // Returns the last uncommitted record of a deferred change on `shard`, or {0, 0}.
   Sequence GetAwaitedRecord(ShardId shard);
   // Waits until the deferred changes so far are visible, except for those on `ordered_shard`.

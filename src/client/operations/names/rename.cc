@@ -102,6 +102,10 @@ Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operatio
   for (const HostInodePointer& moved : {source, swapped}) {
     if (moved) HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(moved));
   }
+  if (source && source->IsOwned()) {
+    co_await change.PrepareRemoval(change.participants().new_parent, change.participants().replaced,
+                                   operation.new_name);
+  }
   // A rename takes the first of these paths that accepts it. Each has a measured reason
   // (journal/201-fewer-namespace-paths.md).
   for (const auto try_path : {TryRenameByRecord, TryRenameEarly, RenameByRequest}) {

@@ -34,12 +34,9 @@ Task<> TreeRemovalDetector::PrepareRemoval(HostInodePointer parent, std::string 
       (target->IsOwned() && parent->directory->listing_time + kMaxRunGap > run_start_time_);
   const ShardId shard = host_.GetShardOf(parent->id());
   // If this host fails, it blocks only inodes that no other host has ever changed.
-  const auto is_private = [this](const HostInode& inode) {
-    return inode.IsOwned() || inode.state.sole_writer == host_.mount.journal;
-  };
-  if (!is_tree_removal || !is_in_tree || !is_private(*parent) || host_.pipeline->IsPoolFull() ||
-      host_.GetShardOf(target->id()) != shard || !is_private(*target) ||
-      (parent->IsOwned() && target->IsOwned())) {
+  if (!is_tree_removal || !is_in_tree || !ownership_.IsPrivate(*parent) ||
+      host_.pipeline->IsPoolFull() || host_.GetShardOf(target->id()) != shard ||
+      !ownership_.IsPrivate(*target) || (parent->IsOwned() && target->IsOwned())) {
     co_return;
   }
   std::vector<Task<Status>> acquisitions;
@@ -49,7 +46,7 @@ Task<> TreeRemovalDetector::PrepareRemoval(HostInodePointer parent, std::string 
     if (S_ISDIR(entry.type) || host_.GetShardOf(entry.inode) != shard) continue;
     // Another host's inode is never current.
     if (HostInodePointer inode = reader_.FindCurrentInode(entry.inode);
-        inode && is_private(*inode)) {
+        inode && ownership_.IsPrivate(*inode)) {
       acquisitions.push_back(ownership_.Acquire(std::move(inode)));
     }
   }
@@ -61,12 +58,8 @@ Task<> TreeRemovalDetector::PrepareRemoval(HostInodePointer parent, std::string 
 // Returns nothing unless the whole listing is cached.
 std::vector<DirectoryEntry> TreeRemovalDetector::ListFirstEntries(const HostInode& parent,
                                                                   size_t max_count) {
-  const HostDirectory& directory = *parent.directory;
-  if (!directory.entries.IsComplete() ||
-      !(parent.IsOwned() || host_.leases.CheckInterest(directory.interest))) {
-    return {};
-  }
-  return directory.entries.List(0, max_count).value_or(std::vector<DirectoryEntry>());
+  if (!reader_.HasCompleteListing(parent)) return {};
+  return parent.directory->entries.List(0, max_count).value_or(std::vector<DirectoryEntry>());
 }
 
 }  // namespace hivefs

@@ -53,6 +53,7 @@ Task<Status> EntryRemover::TryRemoveEntry(UnlinkOperation operation, InterruptFl
   HIVEFS_CO_TRY(co_await change.LockNames(operation));
   const HostInodePointer& parent = change.participants().parent;
   co_await tree_removal_.PrepareRemoval(parent, operation.name);
+  co_await change.PrepareRemoval(parent, change.participants().target, operation.name);
   switch (SelectUnlinkPath(pipeline, change, operation)) {
     case UnlinkPath::kRequestAheadOfRecords:
       co_return co_await UnlinkAheadOfRecords(change, operation);
