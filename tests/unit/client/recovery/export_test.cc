@@ -53,6 +53,18 @@ TEST_F(ExportTest, ChangesOnTopOfAnEvictedClonesVersionAreMarkedIncomplete) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file.incomplete", "next synced"}}));
 }
 
+TEST_F(ExportTest, AnEmptyFileThatIsHiddenWithAnEarlyRenameIsExported) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", "content"));
+    HIVEFS_CO_TRY(co_await mount.Rename("/part.tmp", "/part"));
+    co_return co_await mount.WriteFile("/marker", "");
+  });
+  GetProcess(0).CutPower();
+  EvictHost();
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", "content"}}));
+}
+
 TEST_F(ExportTest, RecordsBelowTheWatermarkOfACloneAreExported) {
   const SimulatedDiskImage image = CopyMountedDisk();
   StopWithSyncedAppend();
