@@ -75,8 +75,11 @@ bool OwnershipPrefetcher::MayAcquireDirectory(const HostInode& directory) const 
 
 Task<bool> OwnershipPrefetcher::PrepareDirectory(HostInodePointer directory) {
   if (!MayAcquireDirectory(*directory)) co_return false;
-  co_await reader_.PrefetchFirstPage(directory, kMaxReplyEntryCount);
-  co_return reader_.HasCompleteListing(*directory);
+  if (!reader_.HasCompleteListing(*directory) &&
+      (co_await reader_.GetInode(directory->id())).ok()) {
+    co_await reader_.PrefetchFirstPage(directory, kMaxReplyEntryCount);
+  }
+  co_return MayAcquireDirectory(*directory) && reader_.HasCompleteListing(*directory);
 }
 
 void OwnershipPrefetcher::RecordFileChange(const HostInode& parent, DirectoryEntry entry) {

@@ -82,7 +82,11 @@ class RewriteWorkload final : public Workload {
       const std::string path = GetPath(next_index_);
       const Duration start_time = context_.GetElapsedTime();
       HIVEFS_CO_TRY(co_await mount.WriteFile(path + ".tmp", fmt::format("{} {}", version_, path)));
+      std::ignore = co_await mount.ResolvePath(path);  // As the kernel does.
       HIVEFS_CO_TRY(co_await mount.Rename(path + ".tmp", path));
+      if (mount.filesystem().GetHostStatus().backlog_record_count > 0 && version_ > 1) {
+        context_.CountEvent("branch.deferred_replacement");
+      }
       confirmed_[next_index_] = {version_, start_time};
       if (random_.GenerateBool(0.1)) context_.ReportConfirmation(writer_);
     }
