@@ -6,7 +6,8 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMinRunLength = 8;
-constexpr Duration kMaxRunGap = 200ms;
+// It includes the last change, which takes ten round trips if it replaces a file by requests.
+constexpr Duration kMaxRunGap = 500ms;
 // If a program skips most files, the host acquires at most this many in vain for each change.
 constexpr size_t kCreditPerChange = 2;
 constexpr size_t kMaxCredit = 256;
