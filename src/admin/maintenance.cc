@@ -12,12 +12,22 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kForecastInterval = 2s;
 // Longer than the interval of repair passes, each of which may unblock a move.
 constexpr Duration kBlockedMoveTimeout = 5s;
 
 Task<Result<ShardMap>> WaitForPlacement(
     ShardRouter& router, const StepCallback& report_step,
     std::function<bool(const CheckPlacementReply&)> is_finished) {
+  MoveForecast forecast;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    while (true) {
+      co_await SleepFor(kForecastInterval);
+      const PoolStatus status = co_await CollectNodeReports(router);
+      forecast = ForecastMoves(status.map, status.reports);
+    }
+  });
   while (true) {
     const CheckPlacementReply placement =
         HIVEFS_CO_TRY(co_await router.Call(kControlShard, CheckPlacementRequest{}));
@@ -25,7 +35,8 @@ Task<Result<ShardMap>> WaitForPlacement(
     if (is_finished(placement)) co_return placement.map;
     const uint64_t moving_count = CountMovingShards(placement.map);
     report_step(moving_count == 0 ? "waiting for a silent node, or for one with free space"
-                                  : fmt::format("moving the replicas of {} shards", moving_count));
+                                  : fmt::format("moving the replicas of {} shards{}", moving_count,
+                                                DescribeForecast(forecast)));
     co_await SleepFor(kPollInterval);
   }
 }

@@ -127,6 +127,27 @@ void AddChunkMetrics(const NodeReport& report, MetricWriter& writer) {
   writer.AddMetric("scrubbed_bytes_total", counters.scrubbed_bytes, "Bytes verified by scrub.");
 }
 
+void AddCapacityMetrics(const PoolStatus& status, MetricWriter& writer) {
+  const PoolCapacity& capacity = status.capacity;
+  writer.AddMetric("capacity_bytes", status.totals.space.capacity_bytes, "The size, as in df.");
+  writer.AddMetric("usable_bytes", capacity.usable_bytes,
+                   "Disk space that the placement can fill.");
+  writer.AddMetric("stranded_bytes", capacity.stranded_bytes, "Disk space that it cannot fill.");
+  writer.AddMetric("reclaimable_bytes", capacity.reclaimable_bytes, "Disk space of garbage.");
+  writer.AddMetric("healing_shortfall_bytes", capacity.healing_shortfall_bytes,
+                   "Copies of down nodes for which no other node has space.");
+  if (capacity.node_loss) {
+    writer.AddMetric("node_loss_fill_limit", capacity.node_loss->fill_fraction,
+                     "The fill, from 0 to 1, up to which the loss of any node heals.");
+  }
+  if (capacity.rack_loss) {
+    writer.AddMetric("rack_loss_fill_limit", capacity.rack_loss->fill_fraction,
+                     "The fill, from 0 to 1, up to which the loss of any rack heals.");
+  }
+  writer.AddMetric("remaining_move_bytes", status.moves.remaining_bytes,
+                   "What moves have yet to copy.");
+}
+
 }  // namespace
 
 std::string FormatNodeMetrics(const NodeReport& report) {
@@ -165,6 +186,7 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   const MissingCopies& missing = status.totals.missing_copies;
   writer.AddMetric("under_replicated_chunks", missing.chunk_count, "Chunks that lack a copy.");
   writer.AddMetric("missing_copy_bytes", missing.byte_count, "Disk space that healing needs.");
+  AddCapacityMetrics(status, writer);
   if (status.control) {
     const GcProgress& gc = status.control->gc;
     writer.AddMetric("gc_epochs_total", gc.finished_epoch, "Finished GC epochs.");

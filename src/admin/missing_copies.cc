@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node_status/pool_space.h"
+
 namespace hivefs {
 namespace {
 
@@ -12,7 +14,7 @@ uint64_t CountAbsentChunks(const ChunkShardStatistics& replica, uint64_t chunk_c
   return std::min(chunk_count, std::max(unheld_count, replica.repair_count));
 }
 
-MissingCopies CountShardMissingCopies(const ShardInfo& shard, uint32_t replica_count,
+MissingCopies CountShardMissingCopies(const ShardInfo& shard, uint32_t holder_count,
                                       const NodeReports& reports) {
   // A leaving node counts too, because it keeps its copies until the move finishes.
   std::vector<const ChunkShardStatistics*> replicas;
@@ -29,11 +31,11 @@ MissingCopies CountShardMissingCopies(const ShardInfo& shard, uint32_t replica_c
     held_count += replica->held_count;
     stored_bytes += replica->stored_bytes;
   }
-  std::vector<uint64_t> absent_counts(replica_count, chunk_count);
+  std::vector<uint64_t> absent_counts(holder_count, chunk_count);
   for (const ChunkShardStatistics* replica : replicas)
     absent_counts.push_back(CountAbsentChunks(*replica, chunk_count));
   std::ranges::sort(absent_counts);
-  absent_counts.resize(replica_count);
+  absent_counts.resize(holder_count);
 
   const uint64_t mean_chunk_bytes = stored_bytes / std::max<uint64_t>(held_count, 1);
   MissingCopies missing;
@@ -49,7 +51,7 @@ MissingCopies CountShardMissingCopies(const ShardInfo& shard, uint32_t replica_c
 MissingCopies CountMissingCopies(const ShardMap& map, const NodeReports& reports) {
   MissingCopies total;
   for (const ShardInfo& shard : map.chunk_shards) {
-    const MissingCopies missing = CountShardMissingCopies(shard, map.replica_count, reports);
+    const MissingCopies missing = CountShardMissingCopies(shard, GetHolderCount(map), reports);
     total.chunk_count += missing.chunk_count;
     total.byte_count += missing.byte_count;
   }

@@ -5,7 +5,7 @@
 namespace hivefs {
 
 struct MissingCopies {
-  uint64_t chunk_count = 0;  // Chunks with fewer reachable copies than the pool's replica count.
+  uint64_t chunk_count = 0;  // Chunks of which some holder's copy or fragment is not reachable.
   uint64_t byte_count = 0;   // The disk space that the missing copies need.
 };
 

@@ -178,6 +178,8 @@ Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
     auto snapshots = co_await SurveySnapshots(router, kRootProject, kRequestTimeout);
     if (snapshots.ok()) status.snapshots = *std::move(snapshots);
   }
+  status.capacity = ComputePoolCapacity(status.map, status.reports);
+  status.moves = ForecastMoves(status.map, status.reports);
   status.warnings = ListPoolWarnings(status);
   for (const PoolWarning& warning : status.warnings) {
     status.health = std::max(status.health, warning.health);

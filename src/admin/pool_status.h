@@ -7,6 +7,8 @@
 
 #include "admin/hosts.h"
 #include "admin/missing_copies.h"
+#include "admin/move_forecast.h"
+#include "admin/pool_capacity.h"
 #include "audit/snapshot_survey.h"
 #include "control/node_requests.h"
 #include "node_status/pool_space.h"
@@ -59,6 +61,8 @@ struct PoolStatus {
   std::vector<ShardId> leaderless_shards;
   PoolTotals totals;
   std::optional<Duration> remaining_repair_time;
+  PoolCapacity capacity;
+  MoveForecast moves;
   // These are empty or partial while the pool is unavailable.
   std::optional<ControlStatus> control;
   MetadataStatistics metadata;

@@ -71,7 +71,8 @@ void CheckRepair(const PoolStatus& status, PoolWarnings& warnings) {
   }
   if (const uint64_t count = CountMovingShards(status.map); count != 0) {
     warnings.push_back({"moving", PoolHealth::kDegraded,
-                        fmt::format("{} shards are moving a replica to another node", count),
+                        fmt::format("{} shards are moving a replica to another node{}", count,
+                                    DescribeForecast(status.moves)),
                         "Wait before you stop a node."});
   }
   if (const uint64_t count = CountGrowingShards(status.map, status.reports); count != 0) {

@@ -4,6 +4,7 @@
 
 #include "admin/formatting.h"
 #include "admin/warning_text.h"
+#include "config/quantity.h"
 
 namespace hivefs {
 namespace {
@@ -62,8 +63,29 @@ void CheckDisks(const PoolStatus& status, PoolWarnings& warnings) {
   }
 }
 
+void CheckHealingSpace(const PoolStatus& status, PoolWarnings& warnings) {
+  const PoolCapacity& capacity = status.capacity;
+  if (capacity.healing_shortfall_bytes != 0 &&
+      status.reports.size() >= GetHolderCount(status.map) && GetHolderCount(status.map) > 1) {
+    warnings.push_back({"healing_blocked", PoolHealth::kDegraded,
+                        fmt::format("no other node has space for {} of the copies on nodes that "
+                                    "are down",
+                                    FormatSize(capacity.healing_shortfall_bytes)),
+                        "Start those nodes, delete files, or add disks or nodes."});
+  } else if (capacity.node_loss && capacity.node_loss->is_exceeded) {
+    warnings.push_back({"no_space_to_heal", PoolHealth::kOk,
+                        fmt::format("the pool is over {:.0f}% full, so the copies of a lost node "
+                                    "might not fit on the others",
+                                    100 * capacity.node_loss->fill_fraction),
+                        "Delete files, or add disks or nodes."});
+  }
+}
+
 }  // namespace
 
-void CheckSpace(const PoolStatus& status, PoolWarnings& warnings) { CheckDisks(status, warnings); }
+void CheckSpace(const PoolStatus& status, PoolWarnings& warnings) {
+  CheckDisks(status, warnings);
+  CheckHealingSpace(status, warnings);
+}
 
 }  // namespace hivefs

@@ -51,6 +51,7 @@ JsonValue ConvertReportToJson(const NodeReport& report) {
           {"chunk_count", report.SumChunkShards(&ChunkShardStatistics::held_count)},
           {"stored_bytes", chunks.stored_bytes},
           {"container_bytes", chunks.container_bytes},
+          {"capacity_bytes", chunks.capacity_bytes},
           {"available_bytes", chunks.available_bytes},
           {"repair_count", report.SumChunkShards(&ChunkShardStatistics::repair_count)},
           {"repaired_bytes", chunks.counters.repaired_bytes},
@@ -74,6 +75,49 @@ std::string DescribeDeduplication(const PoolStatus& status) {
                      has_snapshots ? "only in snapshots, " : "");
 }
 
+std::string DescribeDisks(const PoolStatus& status) {
+  const PoolCapacity& capacity = status.capacity;
+  std::string text = FormatSize(capacity.usable_bytes) + " usable";
+  if (capacity.stranded_bytes > capacity.usable_bytes / 100) {
+    text +=
+        fmt::format("; {} stranded, because {} fills first", FormatSize(capacity.stranded_bytes),
+                    capacity.limiting_rack.empty() ? status.map.GetNodeName(capacity.limiting_node)
+                                                   : "rack " + capacity.limiting_rack);
+  }
+  return fmt::format("{}; {} reclaimable", text, FormatSize(capacity.reclaimable_bytes));
+}
+
+std::string DescribeHealingLimits(const PoolCapacity& capacity) {
+  if (!capacity.node_loss) return "the copies of a lost node cannot be rebuilt on the others";
+  std::string text = fmt::format("a node's loss heals up to {:.0f}% full",
+                                 100 * capacity.node_loss->fill_fraction);
+  if (capacity.rack_loss)
+    text += fmt::format(", a rack's up to {:.0f}%", 100 * capacity.rack_loss->fill_fraction);
+  return text;
+}
+
+JsonValue ConvertLimitToJson(const std::optional<HealingLimit>& limit) {
+  return limit ? JsonValue(limit->fill_fraction) : JsonValue();
+}
+
+JsonValue ConvertCapacityToJson(const PoolStatus& status) {
+  const PoolCapacity& capacity = status.capacity;
+  const std::optional<Duration>& move_time = status.moves.remaining_time;
+  return {{"usable_bytes", capacity.usable_bytes},
+          {"stranded_bytes", capacity.stranded_bytes},
+          {"reclaimable_bytes", capacity.reclaimable_bytes},
+          {"limiting_node", capacity.limiting_node
+                                ? JsonValue(status.map.GetNodeName(capacity.limiting_node))
+                                : JsonValue()},
+          {"limiting_rack",
+           capacity.limiting_rack.empty() ? JsonValue() : JsonValue(capacity.limiting_rack)},
+          {"node_loss_fill_limit", ConvertLimitToJson(capacity.node_loss)},
+          {"rack_loss_fill_limit", ConvertLimitToJson(capacity.rack_loss)},
+          {"healing_shortfall_bytes", capacity.healing_shortfall_bytes},
+          {"remaining_move_bytes", status.moves.remaining_bytes},
+          {"remaining_move_seconds", move_time ? JsonValue(*move_time / 1s) : JsonValue()}};
+}
+
 std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
   const PoolTotals& totals = status.totals;
   const MetadataStatistics& metadata = status.metadata;
@@ -92,6 +136,8 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
       {"Available:", fmt::format("{} of {} for new distinct data, as in df",
                                  FormatSize(totals.space.available_bytes),
                                  FormatSize(totals.space.capacity_bytes))},
+      {"Disks:", DescribeDisks(status)},
+      {"Healing:", DescribeHealingLimits(status.capacity)},
       {"Pending:", fmt::format("{} awaits GC; {} is unused in containers",
                                FormatSize(totals.condemned_bytes), FormatSize(unused_bytes))},
       {"Held:",
@@ -150,45 +196,48 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
   const PoolTotals& totals = status.totals;
   const std::optional<Duration>& repair_time = status.remaining_repair_time;
   const std::optional<double> ratio = ComputeDeduplicationRatio(status);
-  return {{"health", GetHealthName(status.health)},
-          {"can_stop_node", CanStopNode(status)},
-          {"warnings", warnings},
-          {"pool", fmt::format("{:016x}", status.map.pool.value)},
-          {"replica_count", status.map.replica_count},
-          {"erasure_code", status.map.erasure_code
-                               ? JsonValue(FormatErasureCode(*status.map.erasure_code))
-                               : JsonValue()},
-          {"unconverted_chunk_count", totals.unconverted_count},
-          {"inode_count", status.metadata.inode_count},
-          {"logical_bytes", status.metadata.logical_bytes},
-          {"mapped_bytes", status.metadata.mapped_bytes},
-          {"distinct_bytes", totals.distinct_bytes},
-          {"stored_bytes", totals.stored_bytes},
-          {"chunk_count", totals.chunk_count},
-          {"deduplication_ratio", ratio ? JsonValue(*ratio) : JsonValue()},
-          {"condemned_bytes", totals.condemned_bytes},
-          {"container_bytes", totals.container_bytes},
-          {"capacity_bytes", totals.space.capacity_bytes},
-          {"available_bytes", totals.space.available_bytes},
-          {"raw_capacity_bytes", totals.raw_space.capacity_bytes},
-          {"raw_available_bytes", totals.raw_space.available_bytes},
-          {"prepared_reference_count", status.metadata.prepared_reference_count},
-          {"estimated_prepared_bytes", EstimatePreparedBytes(status)},
-          {"orphan_count", status.metadata.orphan_count},
-          {"rechunk_count", status.metadata.rechunk_count},
-          {"uploaded_bytes", totals.uploaded_bytes},
-          {"read_bytes", totals.read_bytes},
-          {"under_replicated_chunk_count", totals.missing_copies.chunk_count},
-          {"missing_copy_bytes", totals.missing_copies.byte_count},
-          {"repair_count", totals.repair_count},
-          {"remaining_repair_seconds", repair_time ? JsonValue(*repair_time / 1s) : JsonValue()},
-          {"shard_count", status.map.ListShards().size()},
-          {"leaderless_shard_count", status.leaderless_shards.size()},
-          {"moving_shard_count", CountMovingShards(status.map)},
-          {"gc_epoch", status.control ? JsonValue(status.control->gc.finished_epoch) : JsonValue()},
-          {"snapshots", status.snapshots ? ConvertSnapshotsToJson(*status.snapshots) : JsonValue()},
-          {"nodes", ConvertNodesToJson(status)},
-          {"hosts", status.hosts ? ConvertHostsToJson(*status.hosts) : JsonValue()}};
+  JsonValue json{
+      {"health", GetHealthName(status.health)},
+      {"can_stop_node", CanStopNode(status)},
+      {"warnings", warnings},
+      {"pool", fmt::format("{:016x}", status.map.pool.value)},
+      {"replica_count", status.map.replica_count},
+      {"erasure_code", status.map.erasure_code
+                           ? JsonValue(FormatErasureCode(*status.map.erasure_code))
+                           : JsonValue()},
+      {"unconverted_chunk_count", totals.unconverted_count},
+      {"inode_count", status.metadata.inode_count},
+      {"logical_bytes", status.metadata.logical_bytes},
+      {"mapped_bytes", status.metadata.mapped_bytes},
+      {"distinct_bytes", totals.distinct_bytes},
+      {"stored_bytes", totals.stored_bytes},
+      {"chunk_count", totals.chunk_count},
+      {"deduplication_ratio", ratio ? JsonValue(*ratio) : JsonValue()},
+      {"condemned_bytes", totals.condemned_bytes},
+      {"container_bytes", totals.container_bytes},
+      {"capacity_bytes", totals.space.capacity_bytes},
+      {"available_bytes", totals.space.available_bytes},
+      {"raw_capacity_bytes", totals.raw_space.capacity_bytes},
+      {"raw_available_bytes", totals.raw_space.available_bytes},
+      {"prepared_reference_count", status.metadata.prepared_reference_count},
+      {"estimated_prepared_bytes", EstimatePreparedBytes(status)},
+      {"orphan_count", status.metadata.orphan_count},
+      {"rechunk_count", status.metadata.rechunk_count},
+      {"uploaded_bytes", totals.uploaded_bytes},
+      {"read_bytes", totals.read_bytes},
+      {"under_replicated_chunk_count", totals.missing_copies.chunk_count},
+      {"missing_copy_bytes", totals.missing_copies.byte_count},
+      {"repair_count", totals.repair_count},
+      {"remaining_repair_seconds", repair_time ? JsonValue(*repair_time / 1s) : JsonValue()},
+      {"shard_count", status.map.ListShards().size()},
+      {"leaderless_shard_count", status.leaderless_shards.size()},
+      {"moving_shard_count", CountMovingShards(status.map)},
+      {"gc_epoch", status.control ? JsonValue(status.control->gc.finished_epoch) : JsonValue()},
+      {"snapshots", status.snapshots ? ConvertSnapshotsToJson(*status.snapshots) : JsonValue()}};
+  json.update(ConvertCapacityToJson(status));
+  json["nodes"] = ConvertNodesToJson(status);
+  json["hosts"] = status.hosts ? ConvertHostsToJson(*status.hosts) : JsonValue();
+  return json;
 }
 
 std::string FormatNodeTable(const PoolStatus& status) {

@@ -106,6 +106,10 @@ function renderHealth(health) {
   Object.assign(document.getElementById("health"), {textContent: health, className: health});
 }
 
+function formatFill(fraction) {
+  return fraction === null ? "never" : `${Math.round(100 * fraction)}% full`;
+}
+
 function renderStatus(status) {
   renderHealth(status.health);
   document.getElementById("warnings").replaceChildren(...status.warnings.map(warning =>
@@ -119,6 +123,13 @@ function renderStatus(status) {
     ["Available", formatSize(status.available_bytes)],
     ["Chunks that lack a copy", String(status.under_replicated_chunk_count)],
     ["Healing needs", formatSize(status.missing_copy_bytes)],
+    ["Healing lacks", formatSize(status.healing_shortfall_bytes)],
+    ["A node's loss heals up to", formatFill(status.node_loss_fill_limit)],
+    ["A rack's loss heals up to", formatFill(status.rack_loss_fill_limit)],
+    ["Usable disk space", formatSize(status.usable_bytes)],
+    ["Stranded", formatSize(status.stranded_bytes)],
+    ["Fills first", status.limiting_rack ?? status.limiting_node ?? "unknown"],
+    ["Reclaimable", formatSize(status.reclaimable_bytes)],
   ].map(([label, value]) => createElement("div", label, createElement("strong", value))));
 
   const hosts = status.hosts ?? [];

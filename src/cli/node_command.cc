@@ -16,6 +16,7 @@ struct NodeArguments {
   std::vector<std::string> data_directories;
   std::optional<Duration> timeout;
   bool accept_data_loss = false;
+  bool accept_fewer_racks = false;
   bool use_json = false;
 };
 
@@ -106,7 +107,10 @@ Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
 }
 
 Task<Status> RemoveNode(ShardRouter& router, const NodeArguments& arguments) {
-  const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
+  const PoolStatus status = co_await CollectNodeReports(router);
+  const NodeInfo node = *HIVEFS_CO_TRY(status.map.GetNodeByName(arguments.node));
+  HIVEFS_CO_TRY(
+      CheckNodeRemoval(status.map, status.reports, node.id, arguments.accept_fewer_racks));
   HIVEFS_CO_TRY(co_await router.Call(kControlShard,
                                      RemoveNodeRequest{node.id, arguments.accept_data_loss},
                                      GetTime() + kCommandTimeout));
@@ -159,6 +163,8 @@ void AddNodeCommand(CLI::App& program) {
   remove.add_option("NAME", remove_arguments.node, "The node")->required();
   remove.add_flag("--accept-data-loss", remove_arguments.accept_data_loss,
                   "Give up chunks whose only copies cannot be read from the node");
+  remove.add_flag("--accept-fewer-racks", remove_arguments.accept_fewer_racks,
+                  "Proceed although shards would then stop with the loss of one rack");
   AddDurationOption(remove, "--timeout", remove_arguments.timeout,
                     "Stop waiting after this time; the removal continues");
 

@@ -4,6 +4,7 @@
 
 #include "control/balancer.h"
 #include "node_status/pool_space.h"
+#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -113,6 +114,17 @@ std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map) {
 uint64_t CountMovingShards(const ShardMap& map) {
   return std::ranges::count_if(
       map.ListShards(), [](const ShardInfo* shard) { return !shard->leaving_nodes.empty(); });
+}
+
+Status CheckRemainingNodeCount(const ShardMap& map, NodeId removed_node) {
+  const size_t remaining_count = std::ranges::count(map.nodes, false, &NodeInfo::is_removing);
+  const size_t required_count = std::max(GetBaseVoters(map, map.control_shard).size(),
+                                         GetBaseVoters(map, map.chunk_shards.front()).size());
+  if (remaining_count >= required_count) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "removing {} would leave {} nodes, but the pool needs {}; first run `hivefs "
+                   "node add`",
+                   map.GetNodeName(removed_node), remaining_count, required_count);
 }
 
 ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {

@@ -36,6 +36,8 @@ ShardMap PredictEvacuation(ShardMap map, const PlacementConditions& conditions);
 // Returns `map` once all moves that PlanReplicaMoves would start have finished.
 ShardMap PredictPlacement(ShardMap map, PlacementConditions conditions);
 
+// Fails unless the nodes without is_removing suffice for the base voters of every shard.
+Status CheckRemainingNodeCount(const ShardMap& map, NodeId removed_node);
 // The control shard, the metadata shards and the chunk shards.
 std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map);
 uint64_t CountMovingShards(const ShardMap& map);

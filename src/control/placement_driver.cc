@@ -122,14 +122,7 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request)
     if (node == map.nodes.end()) return {};
     node->is_removing = true;
     node->accepts_data_loss |= request.accepts_data_loss;
-    const size_t remaining_count = std::ranges::count(map.nodes, false, &NodeInfo::is_removing);
-    const size_t required_count = std::max(GetBaseVoters(map, map.control_shard).size(),
-                                           GetBaseVoters(map, map.chunk_shards.front()).size());
-    if (remaining_count >= required_count) return {};
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     "removing {} would leave {} nodes, but the pool needs {}; first run `hivefs "
-                     "node add`",
-                     node->name, remaining_count, required_count);
+    return CheckRemainingNodeCount(map, request.node);
   });
 }
 

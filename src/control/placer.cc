@@ -149,6 +149,8 @@ void Placer::RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
 bool Placer::StartRebalanceMove(bool only_for_racks) {
   std::tuple<int64_t, int64_t, bool> best_gain{0, 1, true};
   std::tuple<ShardInfo*, NodeId, NodeId> best_move;
+  const int64_t min_base_count = GetMinTargetCount(0);
+  const int64_t min_extra_count = GetMinTargetCount(max_base_count_);
   for (ShardInfo& shard : shards_) {
     if (!shard.leaving_nodes.empty()) continue;
     for (size_t index = 0; index < shard.nodes.size(); ++index) {
@@ -156,6 +158,10 @@ bool Placer::StartRebalanceMove(bool only_for_racks) {
       const int64_t rack_cost = GetRackCost(shard, index, source);
       const bool ignores_counts = only_for_racks || (is_weighted_ && IsBaseIndex(index));
       if (rack_cost == 0 && ignores_counts) continue;
+      // SelectNode is slow in a large pool, so it is skipped if no target could be good enough.
+      const int64_t min_count = IsBaseIndex(index) ? min_base_count : min_extra_count;
+      const int64_t max_count_gain = ignores_counts ? 0 : GetVoterCount(source, index) - min_count;
+      if (std::tuple(rack_cost, max_count_gain, true) <= best_gain) continue;
       const NodeId target = SelectNode(shard, index);
       if (!target || HasMoveLimit(target)) continue;
       const int64_t count_gain =
@@ -245,6 +251,15 @@ int64_t Placer::CountExcessVoters(const ShardInfo& shard, NodeId node, NodeId re
 
 int64_t Placer::GetVoterCount(NodeId node, size_t index) {
   return IsBaseIndex(index) ? base_voter_counts_[node] : extra_voter_counts_[node];
+}
+
+// The lowest GetVoterCount of a candidate that may receive another replica in this plan.
+int64_t Placer::GetMinTargetCount(size_t index) {
+  int64_t min_count = INT32_MAX;
+  for (const NodeId node : candidates_) {
+    if (!HasMoveLimit(node)) min_count = std::min(min_count, GetVoterCount(node, index));
+  }
+  return min_count;
 }
 
 void Placer::CountReplicas(const ShardInfo& shard, int64_t increment) {

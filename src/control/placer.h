@@ -64,6 +64,7 @@ class Placer {
   int64_t CountRackPeers(std::span<const NodeId> voters, NodeId node, NodeId excluded) const;
   int64_t CountExcessVoters(const ShardInfo& shard, NodeId node, NodeId replaced) const;
   int64_t GetVoterCount(NodeId node, size_t index);
+  int64_t GetMinTargetCount(size_t index);
   void CountReplicas(const ShardInfo& shard, int64_t increment);
   NodeId SelectNode(const ShardInfo& shard, size_t index, double margin = kMoveMargin);
   void GrowGroup(ShardInfo& shard);

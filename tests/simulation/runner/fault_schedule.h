@@ -48,6 +48,7 @@ class FaultSchedule {
   Task<> SlowDisk();
   Task<> SlowNode();
   Task<> ChangeMembership();
+  Task<> ResizeNodeDisk();
   Task<> RunMaintenance();
 
   // Skips those of `daemons` that another fault is using. `while_down` runs after the first crash.

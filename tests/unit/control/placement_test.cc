@@ -7,6 +7,7 @@
 #include "protocol/chunk_admin.h"
 #include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"
+#include "unit/control/placement_fixture.h"
 
 namespace hivefs {
 namespace {
@@ -17,26 +18,6 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::UnorderedElementsAreArray;
 
-NodeInfo CreateNode(uint32_t id, uint32_t rack_count) {
-  return {NodeId{id}, fmt::format("n{}", id), fmt::format("n{}:7400", id),
-          rack_count == 0 ? "" : fmt::format("rack{}", id % rack_count)};
-}
-
-PoolLayout CreateLayout(uint32_t node_count, uint32_t rack_count = 0, uint32_t replica_count = 3) {
-  PoolLayout layout{.pool = PoolId{1}, .replica_count = replica_count};
-  for (uint32_t id = 1; id <= node_count; ++id) layout.nodes.push_back(CreateNode(id, rack_count));
-  return layout;
-}
-
-PlacementConditions CreateConditions(const ShardMap& map, const std::set<NodeId>& dead_nodes = {}) {
-  PlacementConditions conditions{.dead_nodes = dead_nodes};
-  for (const NodeInfo& node : map.nodes) {
-    if (!dead_nodes.contains(node.id)) conditions.live_nodes.insert(node.id);
-  }
-  for (const ShardInfo* shard : map.ListShards()) conditions.available_shards.insert(shard->id);
-  return conditions;
-}
-
 // The largest difference between two nodes, in the first `position_count` nodes of the chunk
 // shards.
 uint32_t MeasureImbalance(const ShardMap& map, size_t position_count) {
@@ -45,19 +26,6 @@ uint32_t MeasureImbalance(const ShardMap& map, size_t position_count) {
     for (const NodeId node : std::span(shard.nodes).first(position_count)) ++counts[node.value - 1];
   }
   return std::ranges::max(counts) - std::ranges::min(counts);
-}
-
-// Plans and finishes moves until nothing changes, and returns their number.
-uint64_t RunMoves(ShardMap& map) {
-  uint64_t move_count = 0;
-  for (ShardMap previous_map; previous_map != map;) {
-    previous_map = std::exchange(map, PlanReplicaMoves(map, CreateConditions(map)));
-    move_count += CountMovingShards(map);
-    for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-      for (ShardInfo& shard : shards) shard.leaving_nodes.clear();
-    }
-  }
-  return move_count;
 }
 
 // Base voters have distinct racks, and no rack has more than two voters.
