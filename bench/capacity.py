@@ -1,0 +1,205 @@
+#!/usr/bin/env python3
+"""Measures how much of its disks a pool uses after growth, with mixed disks and after a failure.
+
+Each row starts a new local cluster, verifies its files from a second host, ends with a clean
+`fsck --deep`, and prints one line of JSON.
+"""
+
+import argparse
+import contextlib
+import errno
+import itertools
+import json
+import random
+import statistics
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from local_cluster import HIVEFS, LocalCluster, Report, run_command, start_cluster
+
+MIB = 1 << 20
+# GC and compaction have made all the room that they can once writes have failed for this long.
+FULL_POOL_SECONDS = 4
+
+
+class Pool:
+    """A cluster, and the random files that host 0 has written to it."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        self.sizes: dict[int, int] = {}
+        self.seeds = itertools.count()
+
+    def get_status(self) -> Report:
+        return self.cluster.query_admin("status", check=False)
+
+    def list_node_fields(self, field: str) -> list[int]:
+        return [node.get(field, 0) for node in self.get_status()["nodes"]]
+
+    def write_file(self, size: int = MIB) -> bool:
+        """Returns False after ENOSPC."""
+        seed = next(self.seeds)
+        path = self.cluster.get_mount(0) / str(seed)
+        try:
+            path.write_bytes(random.Random(seed).randbytes(size))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+            path.unlink(missing_ok=True)
+            return False
+        self.sizes[seed] = size
+        return True
+
+    def remove_file(self, seed: int) -> None:
+        (self.cluster.get_mount(0) / str(seed)).unlink()
+        del self.sizes[seed]
+
+    def fill(self) -> int:
+        """Writes until the pool stays full while nothing moves, and returns the MiB in it."""
+        last_progress_time = time.monotonic()
+        while time.monotonic() - last_progress_time < FULL_POOL_SECONDS:
+            if self.write_file() or self.get_status()["moving_shard_count"]:
+                last_progress_time = time.monotonic()
+        return sum(self.sizes.values()) // MIB
+
+    def drain(self) -> None:
+        run_command(HIVEFS, "drain", self.cluster.get_mount(0))
+
+    def verify(self) -> None:
+        self.drain()
+        for seed, size in self.sizes.items():
+            content = (self.cluster.get_mount(1) / str(seed)).read_bytes()
+            if content != random.Random(seed).randbytes(size):
+                raise SystemExit(f"file {seed} differs on the second mount")
+        self.cluster.query_admin("fsck", "--deep")
+
+
+@contextlib.contextmanager
+def start_pool(arguments: argparse.Namespace, node_count: int, *flags: object) -> Iterator[Pool]:
+    flags += ("--nodes", node_count, "--journal-size=16MiB")
+    flags += (f"--node-capacity={arguments.node_mebibytes}MiB", *arguments.flags)
+    with start_cluster(arguments.directory, *flags) as cluster:
+        cluster.wait_until_healthy()
+        pool = Pool(cluster)
+        yield pool
+        pool.verify()
+
+
+def measure_growth(arguments: argparse.Namespace) -> Report:
+    """Grows from 3 to 24 nodes while a host writes."""
+    with start_pool(arguments, 3, "--racks=3") as pool:
+        for _ in range(arguments.node_mebibytes // 2):
+            pool.write_file()
+        pool.cluster.run_cluster_command("up", "--nodes=24")
+        start_time = time.monotonic()
+        while pool.get_status()["health"] != "ok":
+            pool.write_file(MIB // 4)
+        seconds = time.monotonic() - start_time
+        pool.drain()
+        pool.cluster.query_admin("gc", "--wait")
+        stored = pool.list_node_fields("stored_bytes")
+        return {
+            "seconds": round(seconds, 1),
+            "empty_node_count": stored.count(0),
+            "fullest_to_mean": round(max(stored) / statistics.mean(stored), 3),
+        }
+
+
+def measure_added_node(arguments: argparse.Namespace) -> Report:
+    """Adds a 13th node to a full pool."""
+    with start_pool(arguments, 12, "--racks=4") as pool:
+        before = pool.fill()
+        pool.cluster.run_cluster_command("up", "--nodes=13")
+        gain = pool.fill() - before
+        return {
+            "full_mebibytes": before,
+            "gained_mebibytes": gain,
+            "fraction_of_share": round(gain / (before / 12), 2),
+        }
+
+
+def fill_resized_pool(arguments: argparse.Namespace, factors: list[float]) -> int:
+    with start_pool(arguments, 12, "--racks=4") as pool:
+        pool.cluster.run_cluster_command("stop", "node-*")
+        for index, factor in zip(range(12), itertools.cycle(factors)):
+            capacity = f"{round(arguments.node_mebibytes * factor)}MiB"
+            pool.cluster.set_option(f"node-{index}", "node.capacity", capacity)
+        pool.cluster.run_cluster_command("start", "node-*")
+        pool.cluster.wait_until_healthy()
+        return pool.fill()
+
+
+def measure_mixed_disks(arguments: argparse.Namespace) -> Report:
+    """Fills 12 nodes of which one in each rack is three times as large, and 12 equal nodes."""
+    mixed = fill_resized_pool(arguments, [0.6, 0.6, 1.8])
+    equal = fill_resized_pool(arguments, [1])
+    return {"mixed_mebibytes": mixed, "equal_mebibytes": equal, "ratio": round(mixed / equal, 3)}
+
+
+def measure_rebuild(arguments: argparse.Namespace) -> Report:
+    """Counts the nodes that receive the chunks of one of 12 nodes without racks."""
+    with start_pool(arguments, 12, "--dead-node-timeout=2s") as pool:
+        for _ in range(arguments.node_mebibytes):
+            pool.write_file()
+        pool.drain()
+        before = pool.list_node_fields("stored_bytes")
+        pool.cluster.run_cluster_command("kill", "node-0")
+        time.sleep(4)
+        while (status := pool.get_status())["under_replicated_chunk_count"]:
+            time.sleep(0.2)
+        after = [node.get("stored_bytes", 0) for node in status["nodes"]]
+        pool.cluster.run_cluster_command("start", "node-0")
+        pool.cluster.wait_until_healthy()
+        pool.cluster.query_admin("gc", "--wait")
+        return {"receiver_count": sum(new > old * 1.01 for old, new in zip(before, after))}
+
+
+def measure_churn(arguments: argparse.Namespace) -> Report:
+    """Replaces random files of 256 KiB at a fixed rate, in a pool that df shows as 90% full."""
+    size = MIB // 4
+    with start_pool(arguments, 3) as pool:
+        while (status := pool.get_status())["available_bytes"] > status["capacity_bytes"] // 10:
+            for _ in range(1 + status["available_bytes"] // size // 20):
+                pool.write_file(size)
+            pool.drain()
+        start_time = time.monotonic()
+        written_count = refusal_count = 0
+        while (elapsed := time.monotonic() - start_time) < arguments.churn_seconds:
+            time.sleep(max(written_count * size / MIB / arguments.churn_rate - elapsed, 0))
+            pool.remove_file(random.choice(list(pool.sizes)))
+            while not pool.write_file(size):
+                refusal_count += 1
+                time.sleep(0.1)
+            written_count += 1
+        return {
+            "available_mebibytes": status["available_bytes"] // MIB,
+            "replaced_mebibytes": written_count * size // MIB,
+            "enospc_count": refusal_count,
+        }
+
+
+ROWS: dict[str, Callable[[argparse.Namespace], Report]] = {
+    "growth": measure_growth,
+    "added-node": measure_added_node,
+    "mixed-disks": measure_mixed_disks,
+    "rebuild": measure_rebuild,
+    "churn": measure_churn,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, help="parent of the clusters' directories")
+    parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
+    parser.add_argument("--node-mebibytes", type=int, default=200, help="node.capacity")
+    parser.add_argument("--churn-rate", type=float, default=1, help="in MiB/s")
+    parser.add_argument("--churn-seconds", type=float, default=60)
+    parser.add_argument("flags", nargs="*", help="further flags of `cluster up`, after --")
+    arguments = parser.parse_args()
+    for row in arguments.rows:
+        print(json.dumps({"row": row} | ROWS[row](arguments)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
