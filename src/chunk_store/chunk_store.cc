@@ -206,7 +206,9 @@ class ChunkStoreImpl final : public ChunkStore {
 
   ChunkSpace MeasureSpace() {
     node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
-    return node_.containers.GetSpace();
+    ChunkSpace space = node_.containers.GetSpace();
+    if (compactor_.IsReclaiming()) space.is_reclaiming = true;
+    return space;
   }
 
   Task<> MonitorDisk(size_t disk_index) {

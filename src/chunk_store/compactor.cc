@@ -19,6 +19,8 @@ constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
 constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
 constexpr size_t kMoveWindowCount = 512;
 constexpr Duration kCompactionRetryInterval = 30s;
+// Metadata leaders remove deleted files every 5 s, and their chunks then need two GC epochs.
+constexpr Duration kMaxDeletionInterval = 10s;
 // A restart reads one header for each group written since the last flush.
 constexpr uint64_t kMaxUnflushedGroupCount = 32768;
 
@@ -139,6 +141,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   urgent_pass_count_ += is_urgent ? 1 : 0;
   const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
   const Semaphore::Permit lock = co_await mutex_.Acquire();
+  RecordDeletions();
   if (is_urgent) retry_times_.clear();
   const ChunkSpace space = node_.containers.GetSpace();
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
@@ -174,6 +177,8 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   std::ranges::sort(due, {}, [](const ContainerSummary& container) {
     return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
   });
+  has_due_containers_ = !due.empty();
+  const absl::Cleanup end_pass = [this] { has_due_containers_ = false; };
   // Each removal costs a flush of the key-value store, so it waits for a part of the free space.
   uint64_t moved_bytes = 0;
   for (const ContainerSummary& container : due) {
@@ -204,6 +209,17 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
       ErrorCode::kUnavailable,
       "{} containers with garbage could not be compacted; run it again, and see the node's log",
       remaining_count);
+}
+
+bool ContainerCompactor::IsReclaiming() {
+  RecordDeletions();
+  return has_due_containers_ || GetTime() < deletion_expiry_time_;
+}
+
+void ContainerCompactor::RecordDeletions() {
+  const uint64_t count = node_.GetCounters().deleted_count;
+  if (std::exchange(deleted_count_, count) != count)
+    deletion_expiry_time_ = GetTime() + kMaxDeletionInterval;
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {

@@ -68,8 +68,9 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   if (request.waits_for_uploads) co_await claims_.WaitForRelease(hashes, request.claim_id);
 
   OfferReply reply;
-  reply.is_pool_full =
-      co_await shard_.node.space.CheckSpace(shard_.id, 0) != SpaceLevel::kAvailable;
+  const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, 0);
+  reply.is_pool_full = level != SpaceLevel::kAvailable;
+  if (level == SpaceLevel::kReclaiming) reply.is_reclaiming = true;
   if (shard_.table.ExceedsMemory()) co_await shard_.index.PrefetchEntries(hashes);
   const auto is_indexed = [this](const ChunkHash& hash) {
     return shard_.index.GetEntry(hash).size != 0;

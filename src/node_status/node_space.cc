@@ -25,7 +25,10 @@ uint64_t GetWritableBytes(uint64_t capacity_bytes) {
 
 SpaceLevel GetSpaceLevel(const ChunkSpace& space) {
   if (space.available_bytes > 0) return SpaceLevel::kAvailable;
-  return space.uploadable_bytes > 0 ? SpaceLevel::kReserveOnly : SpaceLevel::kExhausted;
+  if (space.uploadable_bytes == 0) return SpaceLevel::kExhausted;
+  return space.is_reclaiming && space.first_disk_level == FirstDiskLevel::kAvailable
+             ? SpaceLevel::kReclaiming
+             : SpaceLevel::kReserveOnly;
 }
 
 bool IsNearlyFull(const ChunkSpace& space) {

@@ -69,7 +69,8 @@ enum class OfferAnswer : uint8_t {
 
 struct OfferReply {
   std::vector<OfferAnswer> answers;
-  bool is_pool_full = false;  // Only the reserve for data that is already journaled remains.
+  bool is_pool_full = false;      // Only the reserve for data that is already journaled remains.
+  Extension<bool> is_reclaiming;  // Present with is_pool_full if all full nodes are freeing space.
 };
 
 // A linearizable read on the leader, which revives condemned chunks.

@@ -8,6 +8,7 @@
 namespace hivefs {
 namespace {
 
+constexpr Duration kSpaceCheckInterval = 20ms;
 constexpr size_t kMaxClonedPartCount = 4096;
 constexpr int kMaxCloneAttemptCount = 4;
 constexpr uint64_t kMaxCopiedBytes = 1 * kMiB;
@@ -113,6 +114,10 @@ Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
                                                                   journal_bytes, blocks_commits));
   HIVEFS_CO_TRY(CheckNotAbandoned());
   if (byte_count == 0) co_return Status();
+  while (pipeline_.session().pusher().uploader().IsAwaitingSpace() && !blocks_commits()) {
+    co_await SleepFor(kSpaceCheckInterval);
+    HIVEFS_CO_TRY(CheckWritable());
+  }
   if (pipeline_.IsPoolFull()) co_return Status::FromErrno(ENOSPC, "the pool is full");
   // Zeros split extents, but make no Offer that could report a full pool.
   HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
