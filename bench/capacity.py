@@ -16,9 +16,18 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from local_cluster import HIVEFS, LocalCluster, Report, run_command, start_cluster
+from local_cluster import (
+    HIVEFS,
+    LocalCluster,
+    Report,
+    get_cpu_seconds,
+    get_status_field,
+    run_command,
+    start_cluster,
+)
 
 MIB = 1 << 20
+HEADER_TREE = "/usr/include"
 # GC and compaction have made all the room that they can once writes have failed for this long.
 FULL_POOL_SECONDS = 4
 
@@ -120,6 +129,7 @@ def measure_added_node(arguments: argparse.Namespace) -> Report:
 
 
 def fill_resized_pool(arguments: argparse.Namespace, factors: list[float]) -> int:
+    """Returns the MiB that the pool takes until its first ENOSPC."""
     with start_pool(arguments, 12, "--racks=4") as pool:
         pool.cluster.run_cluster_command("stop", "node-*")
         for index, factor in zip(range(12), itertools.cycle(factors)):
@@ -127,7 +137,9 @@ def fill_resized_pool(arguments: argparse.Namespace, factors: list[float]) -> in
             pool.cluster.set_option(f"node-{index}", "node.capacity", capacity)
         pool.cluster.run_cluster_command("start", "node-*")
         pool.cluster.wait_until_healthy()
-        return pool.fill()
+        while pool.write_file():
+            pass
+        return len(pool.sizes)
 
 
 def measure_mixed_disks(arguments: argparse.Namespace) -> Report:
@@ -179,12 +191,35 @@ def measure_churn(arguments: argparse.Namespace) -> Report:
         }
 
 
+def measure_small_pool(arguments: argparse.Namespace) -> Report:
+    """Times small-file work in a new pool, to compare values of --metadata-shards."""
+    with start_pool(arguments, arguments.small_pool_nodes) as pool:
+        pids = pool.cluster.list_pids("node")
+        report: Report = {}
+
+        def measure_step(name: str, *command: object) -> None:
+            cpu_seconds, start_time = sum(map(get_cpu_seconds, pids)), time.monotonic()
+            run_command(*command)
+            pool.drain()
+            report[f"{name}_seconds"] = round(time.monotonic() - start_time, 2)
+            report[f"{name}_node_cpu"] = round(sum(map(get_cpu_seconds, pids)) - cpu_seconds, 2)
+
+        tree, remote_tree = (pool.cluster.get_mount(index) / "tree" for index in range(2))
+        measure_step("idle", "sleep", 5)
+        measure_step("copy", "cp", "-a", HEADER_TREE, tree)
+        measure_step("read", "diff", "-r", "--no-dereference", HEADER_TREE, remote_tree)
+        measure_step("remove", "rm", "-r", tree)
+        report["node_mebibytes"] = max(get_status_field(pid, "VmHWM") for pid in pids) // 1024
+        return report
+
+
 ROWS: dict[str, Callable[[argparse.Namespace], Report]] = {
     "growth": measure_growth,
     "added-node": measure_added_node,
     "mixed-disks": measure_mixed_disks,
     "rebuild": measure_rebuild,
     "churn": measure_churn,
+    "small-pool": measure_small_pool,
 }
 
 
@@ -195,6 +230,7 @@ def main() -> None:
     parser.add_argument("--node-mebibytes", type=int, default=200, help="node.capacity")
     parser.add_argument("--churn-rate", type=float, default=1, help="in MiB/s")
     parser.add_argument("--churn-seconds", type=float, default=60)
+    parser.add_argument("--small-pool-nodes", type=int, default=3)
     parser.add_argument("flags", nargs="*", help="further flags of `cluster up`, after --")
     arguments = parser.parse_args()
     for row in arguments.rows:

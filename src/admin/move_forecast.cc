@@ -65,7 +65,7 @@ Status CheckNodeRemoval(const ShardMap& map, const NodeReports& reports, NodeId 
   if (!reports.contains(node) || map.FindNode(node)->is_removing) return {};
   ShardMap next_map = map;
   std::ranges::find(next_map.nodes, node, &NodeInfo::id)->is_removing = true;
-  HIVEFS_TRY(CheckRemainingNodeCount(next_map, node));
+  if (!CheckRemainingNodeCount(next_map, node).ok()) return {};  // The control leader refuses that.
   const PlacementConditions conditions = AssumeAllNodesAreUp(map, reports);
   next_map = PredictPlacement(std::move(next_map), conditions);
 

@@ -27,6 +27,7 @@ Status InitializePool(const InitArguments& arguments) {
     layout.nodes.push_back(ParseNodeSpecification(specification, id));
   }
   if (arguments.erasure_code) HIVEFS_TRY(SelectErasureCode(*arguments.erasure_code, layout));
+  layout.growth_factor = 10;
   const ShardMap map = HIVEFS_TRY(CreateInitialShardMap(layout));
   const Config admin = HIVEFS_TRY(CreateAdminCredentials(arguments.directory, map));
   const Config settings = CreateDefaultNodeSettings(arguments.data_directories);
@@ -69,7 +70,7 @@ void AddInitCommand(CLI::App& program) {
   AddErasureCodeOption(command, arguments->erasure_code);
   AddDataDirectoryOption(command, arguments->data_directories);
   command.add_option("--metadata-shards", arguments->layout.metadata_shard_count,
-                     "Fixed for the pool's lifetime (default: 1 per node, or 2 below 6 nodes)");
+                     "Fixed for the pool's lifetime (default: 10 per node, up to 256)");
   command.add_option("--chunk-shards", arguments->layout.chunk_shard_count,
                      "Fixed for the pool's lifetime (default: 2 per node)");
   AddSizeOption(command, "--chunk-size", arguments->layout.mean_chunk_size,

@@ -21,6 +21,13 @@ std::vector<ShardInfo> SplitRange(uint32_t first_id, uint32_t shard_count, uint3
   return shards;
 }
 
+uint32_t SelectMetadataShardCount(uint32_t node_count, uint32_t growth_factor) {
+  // Each mount registers with every metadata shard, and each GC epoch seals all of them.
+  constexpr uint32_t kMaxCountForGrowth = 256;
+  return std::max(node_count * (node_count < 6 ? 2 : 1),
+                  std::min(node_count * growth_factor, kMaxCountForGrowth));
+}
+
 Status CheckCount(std::string_view name, size_t count, size_t maximum) {
   if (count >= 1 && count <= maximum) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the {} count is {}; it must be from 1 to {}", name,
@@ -69,9 +76,9 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
   HIVEFS_TRY(CheckLayout(layout));
   // Uploads are batched per shard, so a small pool gets few shards (journal/050-placement.md).
   const auto node_count = static_cast<uint32_t>(layout.nodes.size());
-  const bool is_small = node_count < 6;
   uint32_t metadata_count = layout.metadata_shard_count;
-  if (metadata_count == 0) metadata_count = node_count * (is_small ? 2 : 1);
+  if (metadata_count == 0)
+    metadata_count = SelectMetadataShardCount(node_count, layout.growth_factor);
   uint32_t chunk_count = layout.chunk_shard_count;
   if (chunk_count == 0) chunk_count = node_count * 2;
   HIVEFS_TRY(CheckCount("metadata shard", metadata_count, kMaxMetadataShardCount));

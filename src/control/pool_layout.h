@@ -18,6 +18,8 @@ struct PoolLayout {
   // 0 selects a count that suits the number of nodes.
   uint32_t metadata_shard_count = 0;
   uint32_t chunk_shard_count = 0;
+  // The default count of metadata shards gives each node one to lead after this much growth.
+  uint32_t growth_factor = 1;
   std::optional<uint64_t> mean_chunk_size;
   FeatureLevels levels = kNewestLevels;
   std::optional<ErasureCode> erasure_code;

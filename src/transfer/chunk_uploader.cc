@@ -13,8 +13,9 @@ constexpr int kMaxInFlightWaitCount = 3;
 // Uploading a batch of this size costs less than asking whether it is stored.
 constexpr uint64_t kMaxUnofferedBatchBytes = 16 * kKiB;
 constexpr Duration kFullPoolPollInterval = 250ms;
-// Writers get ENOSPC after this time, although a full node is still freeing space.
-constexpr Duration kMaxSpaceWait = 20s;
+// Writers get ENOSPC after this time, although a full node is still freeing space. It exceeds the
+// 5 s between batches of deletions, and is short because reads of the file may wait for a write.
+constexpr Duration kMaxSpaceWait = 8s;
 
 OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
   OfferRequest request;

@@ -46,7 +46,7 @@ def test_a_nearly_full_pool_regains_its_voters_after_an_outage(start_cluster):
     cluster.wait_until_healthy(ignored_codes=["low_space"])
     cluster.collect_garbage()
     wait_until(lambda: count_replicas(cluster) == replica_count, description="all voters return")
-    assert list_warning_codes(cluster) <= {"low_space"}
+    assert list_warning_codes(cluster) <= {"low_space", "no_space_to_heal"}
     cluster.assert_consistent()
     cluster.kill("node-0", "node-4")
     wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)

@@ -191,6 +191,17 @@ TEST(PlacementTest, SubstituteTakesThePositionOfADeadNodeUntilItReturns) {
   }
 }
 
+TEST(PlacementTest, EveryNodeLeadsAMetadataShardAfterThePlannedGrowth) {
+  PoolLayout layout = CreateLayout(3, 3);
+  layout.growth_factor = 10;
+  ShardMap map = *CreateInitialShardMap(layout);
+  while (map.nodes.size() < 30) map.nodes.push_back(CreateNode(map.nodes.size() + 1, 3));
+  RunMoves(map);
+  std::set<NodeId> leaders;
+  for (const ShardInfo& shard : map.metadata_shards) leaders.insert(shard.nodes.front());
+  EXPECT_EQ(leaders.size(), 30);
+}
+
 TEST(PlacementTest, RefusesInvalidLayouts) {
   EXPECT_THAT(CreateInitialShardMap(CreateLayout(2)).status().message(),
               HasSubstr("3 replicas need at least 3 nodes"));
