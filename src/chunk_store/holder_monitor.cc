@@ -1,17 +1,25 @@
 #include "chunk_store/holder_monitor.h"
 
+#include "chunk_store/node_tick.h"
+
 namespace hivefs {
 namespace {
 
 constexpr Duration kConfirmationLifetime = 1s;
-constexpr Duration kHolderQueryInterval = 250ms;
+constexpr Duration kHolderQueryInterval = 500ms;
 
 }  // namespace
 
 size_t HolderMonitor::CountCompletePeers() {
   const TimePoint now = GetTime();
-  if (now >= next_query_time_) {
-    next_query_time_ = now + kHolderQueryInterval;
+  demand_time_ = now;
+  if (!std::exchange(is_querying_, true)) scope_.Spawn(QueryPeersWhileNeeded());
+  std::erase_if(expiry_times_, [now](const auto& peer) { return peer.second <= now; });
+  return expiry_times_.size();
+}
+
+Task<> HolderMonitor::QueryPeersWhileNeeded() {
+  while (GetTime() < demand_time_ + kConfirmationLifetime) {
     const std::shared_ptr<const ShardMap> map = shard_.node.router.GetShardMap();
     const ConfirmCopiesRequest request{.map_version = map->version,
                                        .applied_index = shard_.replica.GetAppliedIndex()};
@@ -19,9 +27,9 @@ size_t HolderMonitor::CountCompletePeers() {
       if (holder != shard_.node.options.node)
         scope_.Spawn(QueryPeer(*map->FindNode(holder), request));
     }
+    co_await SleepUntil(GetNextNodeTick(shard_.node.options.node, kHolderQueryInterval));
   }
-  std::erase_if(expiry_times_, [now](const auto& peer) { return peer.second <= now; });
-  return expiry_times_.size();
+  is_querying_ = false;
 }
 
 Task<> HolderMonitor::QueryPeer(NodeInfo node, ConfirmCopiesRequest request) {

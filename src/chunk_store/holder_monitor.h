@@ -16,11 +16,13 @@ class HolderMonitor {
   size_t CountCompletePeers();
 
  private:
+  Task<> QueryPeersWhileNeeded();
   Task<> QueryPeer(NodeInfo node, ConfirmCopiesRequest request);
 
   ChunkShardContext& shard_;
   std::map<NodeId, TimePoint> expiry_times_;  // Of the confirmations.
-  TimePoint next_query_time_;
+  TimePoint demand_time_;                     // Of the last CountCompletePeers.
+  bool is_querying_ = false;
   TaskScope scope_;
 };
 

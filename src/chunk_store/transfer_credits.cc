@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "chunk_store/upload_window.h"
 
 namespace hivefs {
 
 namespace {
 
-constexpr Duration kTargetUploadLatency = 30ms;
 constexpr int64_t kOverdueBytesPerFairByte = 3;
+constexpr Duration kSharedUseRetention = 1s;
 
 }  // namespace
 
@@ -30,9 +31,12 @@ struct TransferCredits::State {
 
   Mutex mutex;
   uint64_t capacity_bytes ABSL_GUARDED_BY(mutex) = 0;
-  uint64_t min_window_bytes ABSL_GUARDED_BY(mutex) = 0;
-  uint64_t window_bytes ABSL_GUARDED_BY(mutex) = 0;
+  UploadWindow window ABSL_GUARDED_BY(mutex){0};
   uint64_t granted_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t deferred_bytes ABSL_GUARDED_BY(mutex) = 0;
+  std::string last_host_name ABSL_GUARDED_BY(mutex);
+  // When a request last followed one of another host.
+  TimePoint host_change_time ABSL_GUARDED_BY(mutex) = TimePoint::min();
   uint64_t max_waiting_memory_bytes ABSL_GUARDED_BY(mutex) = 0;
   uint64_t waiting_memory_bytes ABSL_GUARDED_BY(mutex) = 0;
   uint64_t request_count ABSL_GUARDED_BY(mutex) = 0;
@@ -48,8 +52,7 @@ struct TransferCredits::State {
 
 TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes)
     : state_(std::make_shared<State>()) {
-  state_->min_window_bytes = min_window_bytes;
-  state_->window_bytes = min_window_bytes;
+  state_->window = UploadWindow(min_window_bytes);
   state_->capacity_bytes = capacity_bytes;
   state_->max_waiting_memory_bytes = capacity_bytes / 2;
 }
@@ -70,7 +73,14 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
       return MakeReadyFuture<Result<TransferCredit>>(MakeError(
           ErrorCode::kUnavailable, "{} requests are waiting for credits", state_->waiters.size()));
     }
-    state_->last_request_time = GetTime();
+    const TimePoint now = GetTime();
+    const bool is_recent =
+        state_->request_count > 0 && now < state_->last_request_time + kSharedUseRetention;
+    state_->last_request_time = now;
+    if (host_name != state_->last_host_name) {
+      if (is_recent) state_->host_change_time = now;
+      state_->last_host_name = host_name;
+    }
     uint64_t& finish_time = state_->host_finish_times[host_name];
     const uint64_t start_time = std::max(finish_time, state_->virtual_time);
     finish_time = start_time + byte_count;
@@ -83,22 +93,34 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
   return waiter.promise.GetFuture();
 }
 
+TransferCredit TransferCredits::TryDefer(uint64_t byte_count) {
+  const MutexLock lock(state_->mutex);
+  if (GetTime() > state_->host_change_time + kSharedUseRetention ||
+      state_->deferred_bytes + byte_count >
+          std::min(state_->window.GetBytes(), state_->capacity_bytes) / 2) {
+    return nullptr;
+  }
+  state_->deferred_bytes += byte_count;
+  return {state_.get(), [state = state_, byte_count](const void* /*pointer*/) {
+            const MutexLock release_lock(state->mutex);
+            state->deferred_bytes -= byte_count;
+          }};
+}
+
 void TransferCredits::SetCapacity(uint64_t capacity_bytes) {
   const MutexLock lock(state_->mutex);
   state_->capacity_bytes = capacity_bytes;
 }
 
-void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
+void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency, Timestamp commit_time) {
   const MutexLock lock(state_->mutex);
   state_->last_request_time = GetTime();
-  uint64_t& window_bytes = state_->window_bytes;
-  // The window is stable when half of the bytes meet the target.
-  const uint64_t step_bytes = byte_count / 2;
-  if (latency > kTargetUploadLatency) {
-    window_bytes -= std::min(step_bytes, window_bytes - state_->min_window_bytes);
-  } else if (!state_->waiters.empty() && window_bytes < state_->capacity_bytes) {
-    window_bytes += step_bytes;
-  }
+  state_->window.RecordUpload(
+      {.byte_count = byte_count,
+       .latency = latency,
+       .commit_time = commit_time,
+       .granted_bytes = state_->granted_bytes,
+       .may_grow = !state_->waiters.empty() && state_->window.GetBytes() < state_->capacity_bytes});
 }
 
 void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
@@ -112,8 +134,9 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
           due_time <= state->last_request_time && state->overdue_allowance_bytes > 0;
       const auto next = is_overdue ? state->waiters.find(oldest_order) : state->waiters.begin();
       auto& [order, waiter] = *next;
-      if (state->granted_bytes > 0 && state->granted_bytes + waiter.byte_count >
-                                          std::min(state->window_bytes, state->capacity_bytes)) {
+      if (state->granted_bytes > 0 &&
+          state->granted_bytes + waiter.byte_count >
+              std::min(state->window.GetBytes(), state->capacity_bytes)) {
         break;
       }
       const auto byte_count = static_cast<int64_t>(waiter.byte_count);

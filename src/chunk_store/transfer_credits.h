@@ -26,11 +26,13 @@ class TransferCredits {
   // requests already occupy too much.
   Future<Result<TransferCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
                                          uint64_t memory_bytes, TimePoint due_time = kNoDeadline);
+  // Permits granted bytes to wait for others, until the result is destroyed. Returns null if they
+  // would idle over half of the window, or if no second host has asked for credits recently.
+  TransferCredit TryDefer(uint64_t byte_count);
   void SetCapacity(uint64_t capacity_bytes);
-  // Adapts the window, the part of the capacity that is granted, so that uploads wait in the fair
-  // queue and not in front of the disks. `latency` runs from an upload's arrival to its commit, so
-  // a slow host does not shrink the window.
-  void RecordUpload(uint64_t byte_count, Duration latency);
+  // Adapts the UploadWindow, the part of the capacity that is granted. `latency` runs from an
+  // upload's arrival to its commit, so a slow host does not shrink the window.
+  void RecordUpload(uint64_t byte_count, Duration latency, Timestamp commit_time);
 
  private:
   struct State;

@@ -1,14 +1,15 @@
 #include "chunk_store/upload_service.h"
 
+#include <bit>
+
 #include "async/wait.h"
 #include "base/checksum.h"
+#include "chunk_store/node_tick.h"
 #include "transfer/chunk_verification.h"
 
 namespace hivefs {
 namespace {
 
-// Uploads that arrive while this many entries are uncommitted share the next entry.
-constexpr uint64_t kConcurrentProposalCount = 4;
 // The claim of an upload that has arrived. Callers use odd ids.
 constexpr uint64_t kArrivedClaimId = 2;
 // Halves the queues that a replay storm builds in the network (journal/163-storm-bystanders.md).
@@ -54,9 +55,8 @@ Result<std::vector<ContainerRecord>> VerifyUploadedChunks(std::vector<EncodedChu
 
 }  // namespace
 
-ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader,
-                                       CodedShard* coded)
-    : shard_(shard), reader_(reader), coded_(coded), proposal_slots_(kConcurrentProposalCount) {}
+ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader, CodedShard* coded)
+    : shard_(shard), reader_(reader), coded_(coded) {}
 
 Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
                                                          OfferRequest request) {
@@ -65,7 +65,10 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   hashes.reserve(request.chunks.size());
   for (const ChunkDescriptor& chunk : request.chunks) hashes.push_back(chunk.hash);
   HIVEFS_CO_TRY(shard_.CheckHashes(hashes));
-  if (request.waits_for_uploads) co_await claims_.WaitForRelease(hashes, request.claim_id);
+  if (request.waits_for_uploads) {
+    batcher_.ExpediteOpenBatch();
+    co_await claims_.WaitForRelease(hashes, request.claim_id);
+  }
 
   OfferReply reply;
   const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, 0);
@@ -190,7 +193,7 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
 
   // The claim follows the credit, so that no host depends on another's position in the queue.
   const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());
-  const uint64_t upload_count = finished_upload_count_;
+  const uint64_t upload_count = batcher_.GetFinishedCount();
   const uint64_t credit_bytes = std::min<uint64_t>(byte_count, kMaxRequestChunkBytes) *
                                 (request.is_replay ? kReplayCreditFactor : 1);
   // In a replay storm all data is old, and would leave little to the other hosts.
@@ -202,7 +205,7 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   std::vector<ChunkHash> hashes;
   for (size_t index = 0; index < answers.size(); ++index) {
     const ChunkHash& hash = request.chunks[index].hash;
-    if (answers[index] == OfferAnswer::kMissing && finished_upload_count_ != upload_count &&
+    if (answers[index] == OfferAnswer::kMissing && batcher_.GetFinishedCount() != upload_count &&
         shard_.index.GetEntry(hash).size != 0) {
       answers[index] = OfferAnswer::kInFlight;
     }
@@ -257,34 +260,44 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
           size, [chunks = std::move(request.chunks)]() mutable {
             return VerifyUploadedChunks(std::move(chunks));
           }));
-  HIVEFS_CO_TRY(co_await StoreRecords(caller, std::move(records)));
-  shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time);
+  // The shards of a node commit at the same ticks, and so share their messages and syncs.
+  const uint32_t delay_ms = std::min(request.max_delay_ms.value_or(0), kMaxUploadDelayMs);
+  const TimePoint due_time =
+      delay_ms == 0 ? GetTime()
+                    : GetNextNodeTick(shard_.node.options.node, std::bit_floor(delay_ms) * 1ms);
+  const Duration deferral =
+      HIVEFS_CO_TRY(co_await StoreRecords(caller, std::move(records), due_time));
+  shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time - deferral,
+                                          shard_.node.environment.GetWallTime());
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 
-Task<Status> ChunkUploadService::StoreRecords(const Identity& caller,
-                                              std::vector<ContainerRecord> records) {
+Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller, std::vector<ContainerRecord> records, TimePoint due_time) {
+  const TimePoint start_time = GetTime();
+  Duration deferral{};
   // A coded chunk can need its bytes again although the leader has its own record.
   for (bool needs_bytes = false; !records.empty(); needs_bytes = coded_ != nullptr) {
     // A chunk that is stored, or part of an older entry, needs only the linearizable check.
     std::vector<ContainerRecord> duplicates;
     std::vector<ChunkHash> duplicate_hashes;
-    std::vector<std::shared_ptr<Proposal>> awaited;
+    std::vector<std::shared_ptr<UploadBatch>> awaited;
     for (ContainerRecord& record : std::exchange(records, {})) {
       const ChunkHash& hash = record.chunk.descriptor.hash;
-      if (const auto proposal = proposals_.find(hash); proposal != proposals_.end()) {
-        awaited.push_back(proposal->second);
-      } else if (needs_bytes || shard_.index.GetEntry(hash).size == 0 ||
-                 !shard_.copies.HoldsIndexedChunk(hash)) {
-        awaited.push_back(AddToProposal(record));
+      if (std::shared_ptr<UploadBatch> batch = batcher_.FindBatch(hash)) {
+        awaited.push_back(std::move(batch));
+      } else if (needs_bytes || shard_.index.GetEntry(hash).size == 0 || !shard_.copies.HoldsIndexedChunk(hash)) {
+        awaited.push_back(batcher_.AddChunk(record));
         continue;
       }
       duplicate_hashes.push_back(hash);
       duplicates.push_back(std::move(record));
     }
-    for (const std::shared_ptr<Proposal>& proposal : awaited) {
-      while (!proposal->outcome) co_await proposal->finished.Wait();
-      HIVEFS_CO_TRY(*proposal->outcome);
+    awaited.erase(std::ranges::unique(awaited).begin(), awaited.end());
+    for (const auto& batch : awaited) batcher_.ScheduleBatch(*batch, due_time);
+    for (const auto& batch : awaited) {
+      while (!batch->outcome) co_await batch->finished.Wait();
+      HIVEFS_CO_TRY(*batch->outcome);
+      deferral = std::max(deferral, batch->due_time - start_time);
     }
     if (duplicates.empty()) break;
     HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
@@ -295,34 +308,7 @@ Task<Status> ChunkUploadService::StoreRecords(const Identity& caller,
       if (answers[index] != OfferAnswer::kStored) records.push_back(std::move(duplicates[index]));
     }
   }
-  co_return Status();
-}
-
-std::shared_ptr<ChunkUploadService::Proposal> ChunkUploadService::AddToProposal(
-    const ContainerRecord& record) {
-  if (!open_proposal_ || open_proposal_->byte_count >= kMaxRequestChunkBytes ||
-      open_proposal_->attachment.size() == kMaxRequestChunkCount) {
-    open_proposal_ = std::make_shared<Proposal>();
-    scope_.Spawn(RunProposal(open_proposal_));
-  }
-  open_proposal_->command.chunks.push_back({.descriptor = record.chunk.descriptor,
-                                            .compression = record.chunk.compression,
-                                            .checksum = record.checksum});
-  open_proposal_->attachment.push_back(record.chunk.bytes);
-  open_proposal_->byte_count += record.chunk.bytes.size();
-  proposals_[record.chunk.descriptor.hash] = open_proposal_;
-  return open_proposal_;
-}
-
-Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
-  co_await YieldToLoop();
-  const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
-  if (open_proposal_ == proposal) open_proposal_.reset();
-  proposal->outcome = co_await CommitBatch(proposal->command, std::move(proposal->attachment));
-  for (const StoredChunkHeader& chunk : proposal->command.chunks)
-    proposals_.erase(chunk.descriptor.hash);
-  ++finished_upload_count_;
-  proposal->finished.NotifyAll();
+  co_return deferral;
 }
 
 Task<Status> ChunkUploadService::CommitBatch(StoreChunksCommand command, BufferList chunk_bytes) {

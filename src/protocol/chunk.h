@@ -17,6 +17,7 @@ namespace hivefs {
 // The limits of one request. The byte limit applies to uploads and to read replies.
 inline constexpr size_t kMaxRequestChunkCount = 4096;
 inline constexpr size_t kMaxRequestChunkBytes = 4 * kMiB;
+inline constexpr uint32_t kMaxUploadDelayMs = 256;
 
 struct ChunkDescriptor {
   ChunkHash hash;
@@ -113,6 +114,8 @@ struct UploadRequest {
   using Reply = UploadReply;
 
   std::vector<EncodedChunk> chunks;
+  // Nobody awaits the chunks, so the leader may wait this long for others to share their log entry.
+  Extension<uint32_t> max_delay_ms;
 };
 
 struct ReadChunksReply {

@@ -143,7 +143,7 @@ struct ConfirmCopiesReply {
 // replicas never drop a chunk in reliance on each other. The receiver first applies the log through
 // `applied_index`, because an earlier entry may still delete its copy.
 struct ConfirmCopiesRequest {
-  static constexpr Method kMethod{"chunk.ConfirmCopies"};
+  static constexpr Method kMethod{.name = "chunk.ConfirmCopies", .is_grouped = true};
   using Reply = ConfirmCopiesReply;
 
   std::vector<ChunkHash> hashes;

@@ -105,6 +105,7 @@ class ChunkUploader::ShardUpload {
     HIVEFS_CHECK(buffers.size() == chunks.size());
 
     UploadRequest uncompressed;
+    if (batch_.max_delay_ms > 0) uncompressed.max_delay_ms = batch_.max_delay_ms;
     for (size_t index = 0; index < chunks.size(); ++index) {
       uncompressed.chunks.push_back(
           {.descriptor = chunks[index].descriptor, .bytes = std::move(buffers[index])});

@@ -19,6 +19,7 @@ struct ChunkUploadBatch {
   std::vector<ChunkDescriptor> chunks;
   // Optional: when the chunks were written. Old chunks overtake others in the nodes' queues.
   TimePoint start_time = kNoDeadline;
+  uint32_t max_delay_ms = 0;  // See UploadRequest.
   // Returns the uncompressed bytes of chunks that the hive lacks. Calls run concurrently, one for
   // each shard.
   std::function<Task<Result<std::vector<Buffer>>>(std::vector<size_t> indexes)> load_chunks;

@@ -6,7 +6,7 @@ namespace hivefs {
 namespace {
 
 constexpr uint64_t kCompressionCostFactor = 16;
-// About 2 ms. Further uploads go to another worker.
+// About 2 ms of compression. Further uploads go to another worker.
 constexpr uint64_t kMaxCompressionJobCost = kCompressionCostFactor * 512 * kKiB;
 
 void CompressChunks(UploadRequest& request) {
@@ -20,17 +20,12 @@ void CompressChunks(UploadRequest& request) {
 }  // namespace
 
 Future<UploadRequest> UploadCompressor::CompressUpload(UploadRequest request) {
-  uint64_t cost = 0;
-  for (const EncodedChunk& chunk : request.chunks) {
-    if (IsLikelyCompressible(chunk.bytes.view()))
-      cost += kCompressionCostFactor * chunk.bytes.size();
-  }
-  if (cost == 0) return MakeReadyFuture(std::move(request));
   if (!open_job_ || open_job_->cost >= kMaxCompressionJobCost) {
     open_job_ = std::make_shared<Job>();
     scope_.Spawn(RunJob(open_job_));
   }
-  open_job_->cost += cost;
+  for (const EncodedChunk& chunk : request.chunks)
+    open_job_->cost += chunk.bytes.size() * (was_compressible_ ? kCompressionCostFactor : 1);
   open_job_->requests.push_back(std::move(request));
   return open_job_->promises.emplace_back().GetFuture();
 }
@@ -43,8 +38,12 @@ Task<> UploadCompressor::RunJob(std::shared_ptr<Job> job) {
         std::ranges::for_each(requests, CompressChunks);
         return std::move(requests);
       });
-  for (size_t index = 0; index < compressed.size(); ++index)
+  was_compressible_ = false;
+  for (size_t index = 0; index < compressed.size(); ++index) {
+    for (const EncodedChunk& chunk : compressed[index].chunks)
+      was_compressible_ |= chunk.compression != Compression::kNone;
     job->promises[index].SetValue(std::move(compressed[index]));
+  }
 }
 
 }  // namespace hivefs

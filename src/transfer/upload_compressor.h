@@ -29,6 +29,8 @@ class UploadCompressor {
 
   Environment& environment_;
   std::shared_ptr<Job> open_job_;
+  // Of the last job. It predicts the next one's cost, because sampling would stall the loop.
+  bool was_compressible_ = true;
   TaskScope scope_;
 };
 

@@ -230,9 +230,9 @@ Task<Status> FileContent::Sync() {
   co_return CheckNotAbandoned();
 }
 
-Task<Status> FileContent::Drain() {
+Task<Status> FileContent::Drain(CommitWaiter waiter) {
   HIVEFS_CO_TRY(co_await Flush());
-  co_return co_await GetShard().WaitUntilCommitted(GetUncommittedSequence());
+  co_return co_await GetShard().WaitUntilCommitted(GetUncommittedSequence(), waiter);
 }
 
 FileWriter& FileContent::GetWriter() {

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "client/content/append_call.h"
+#include "client/push/commit_waiter.h"
 #include "protocol/operations.h"
 
 namespace hivefs {
@@ -94,7 +95,7 @@ class FileContent {
   // Flush, and then waits until the file's records are durable. Touches only the local journal.
   Task<Status> Sync();
   // Flush, and then waits until the file's records are committed.
-  Task<Status> Drain();
+  Task<Status> Drain(CommitWaiter waiter = CommitWaiter::kApplication);
 
  private:
   Status CheckNotAbandoned() const;

@@ -110,7 +110,7 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
     co_return RecallOutcome::kReleased;
   }
   if (request.for_append) DelayNewAppenders(*inode);
-  HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+  HIVEFS_CO_TRY(co_await host_.DrainInode(inode, CommitWaiter::kRecall));
   co_return RecallOutcome::kDeclined;
 }
 

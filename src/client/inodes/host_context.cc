@@ -12,10 +12,10 @@ Status HostContext::CheckWritable() const {
   return options.read_only ? Status::FromErrno(EROFS) : pipeline->GetFailure();
 }
 
-Task<Status> HostContext::DrainInode(HostInodePointer inode) const {
+Task<Status> HostContext::DrainInode(HostInodePointer inode, CommitWaiter waiter) const {
   inode->early_rename_deadline = {};
   if (const auto content = inode->content)
-    HIVEFS_CO_TRY(co_await pipeline->AwaitUnlessOutOfSpace(content->Drain()));
+    HIVEFS_CO_TRY(co_await pipeline->AwaitUnlessOutOfSpace(content->Drain(waiter)));
   co_return co_await pipeline->WaitUntilCommitted(inode->id());
 }
 

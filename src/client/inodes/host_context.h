@@ -10,6 +10,7 @@
 #include "client/inodes/lost_change_tracker.h"
 #include "client/kernel/kernel_inode_table.h"
 #include "client/kernel/kernel_name_cache.h"
+#include "client/push/commit_waiter.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {
@@ -49,7 +50,8 @@ struct HostContext {
   // EROFS, or the failure of the mount.
   Status CheckWritable() const;
   // These complete once the earlier changes of one inode, or of all, are committed.
-  Task<Status> DrainInode(HostInodePointer inode) const;
+  Task<Status> DrainInode(HostInodePointer inode,
+                          CommitWaiter waiter = CommitWaiter::kApplication) const;
   Task<Status> DrainAll();
   // Calls DrainInode and LostChangeTracker::ReportLoss, before a rename or a link.
   Task<Status> DrainForNewName(HostInodePointer inode);

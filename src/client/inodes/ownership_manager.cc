@@ -105,7 +105,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
   if (inode->content) inode->content->EndAppend();
   inode->ownership = OwnershipState::kDraining;
-  const Status drained = co_await host_.DrainInode(inode);
+  const Status drained = co_await host_.DrainInode(inode, CommitWaiter::kRecall);
   if (drained.ok() && !inode->handles.empty() && reason != ReleaseReason::kRemoteAppend) {
     co_await AdoptCommittedVersion(inode);
   }

@@ -10,10 +10,20 @@ namespace {
 
 constexpr uint64_t kMaxBatchBytes = 21 * kMiB;
 constexpr size_t kMaxBatchChunkCount = 4096;
+// A batch returns its share of the upload window in these steps, as its chunks are stored.
+constexpr uint64_t kPermitBytes = 1 * kMiB;
 constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kStallCheckInterval = 250ms;
+// A batch may wait on the nodes for a millisecond for each this many bytes, so that the wait is
+// small beside the time that its writer needed.
+constexpr uint64_t kBatchBytesPerDelayMs = 64 * kKiB;
+constexpr uint64_t kMaxBatchDelayMs = 128;
+constexpr Duration kUploadRateWindow = 250ms;
+constexpr uint64_t kMinDelayedBatchBytes = 1 * kMiB;
+// An application that has waited for a commit will probably do so again.
+constexpr Duration kWaiterRetention = 2s;
 
 // True if the chunk is settled, or if no change names it any more.
 bool IsFinished(const std::shared_ptr<PendingChunk>& chunk) {
@@ -43,9 +53,11 @@ ChunkPusher::ChunkPusher(Environment& environment, ShardRouter& router, Journal&
       journal_(journal),
       monitor_(monitor),
       uploader_(environment, router),
+      max_in_flight_bytes_(max_in_flight_bytes),
       max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
-      in_flight_bytes_(max_in_flight_bytes) {}
+      in_flight_bytes_(max_in_flight_bytes),
+      uploaded_bytes_(kUploadRateWindow) {}
 
 void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
   PendingChunkList remote_chunks;
@@ -95,16 +107,21 @@ Task<> ChunkPusher::DispatchBatches() {
       chunks.push_back(std::move(queue_.front()));
       queue_.pop_front();
     }
-    Semaphore::Permit permit = co_await in_flight_bytes_.Acquire(byte_count);
-    scope_.Spawn(StoreBatch(std::move(chunks), std::move(permit)));
+    Permits permits;
+    for (uint64_t offset = 0; offset < std::min(byte_count, max_in_flight_bytes_);
+         offset += kPermitBytes) {
+      permits.push_back(co_await in_flight_bytes_.Acquire(
+          std::min({kPermitBytes, byte_count - offset, max_in_flight_bytes_ - offset})));
+    }
+    scope_.Spawn(StoreBatch(std::move(chunks), std::move(permits)));
   }
   is_dispatching_ = false;
 }
 
-Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Semaphore::Permit permit) {
+Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Permits permits) {
   const Promise<Status> ended;
   TaskScope attempt;
-  attempt.Spawn([&]() -> Task<> { ended.SetValue(co_await UploadChunks(chunks)); });
+  attempt.Spawn([&]() -> Task<> { ended.SetValue(co_await UploadChunks(chunks, permits)); });
   attempt.Spawn([&]() -> Task<> {
     co_await WaitUntilBlocked(chunks);
     ended.SetValue();
@@ -114,10 +131,10 @@ Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Semaphore::Permit permit
   if (!status.ok()) {
     spdlog::warn("upload of {} chunks failed and will be retried: {}", chunks.size(),
                  status.message());
-    // The permit bounds the rate of retries.
+    // The permits bound the rate of retries.
     co_await SleepFor(kRetryDelay);
   }
-  permit = {};
+  permits.clear();
   EraseFinishedChunks(chunks);
   if (!chunks.empty()) EnqueueChunks(chunks);
 }
@@ -136,18 +153,36 @@ Task<> ChunkPusher::WaitUntilBlocked(const PendingChunkList& chunks) {
   }
 }
 
-Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
+uint32_t ChunkPusher::SelectMaxDelay(const PendingChunkList& chunks) const {
+  uint64_t byte_count = 0;
+  for (const auto& chunk : chunks) byte_count += chunk->descriptor.size;
+  if (byte_count < kMinDelayedBatchBytes || GetTime() < waiter_time_ + kWaiterRetention) return 0;
+  // The delayed bytes of a fast writer must leave most of the upload window to the others.
+  const uint64_t window_ms = max_in_flight_bytes_ * (kUploadRateWindow / 1ms) /
+                             std::max<uint64_t>(uploaded_bytes_.GetSum(GetTime()), 1);
+  return std::min({byte_count / kBatchBytesPerDelayMs, window_ms / 2, kMaxBatchDelayMs});
+}
+
+Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks, Permits& permits) {
   return uploader_.StoreChunks({.chunks = ListDescriptors(chunks),
                                 .start_time = chunks.front()->push_time,
+                                .max_delay_ms = SelectMaxDelay(chunks),
                                 .load_chunks =
                                     [this, &chunks](std::vector<size_t> indexes) {
                                       return LoadChunks(chunks, std::move(indexes));
                                     },
                                 .on_stored =
-                                    [this, &chunks](size_t index, bool was_uploaded) {
+                                    [this, &chunks, &permits, stored_bytes = uint64_t{0}](
+                                        size_t index, bool was_uploaded) mutable {
+                                      const uint32_t size = chunks[index]->descriptor.size;
                                       chunks[index]->Settle(PendingChunkState::kStored);
-                                      if (was_uploaded)
-                                        on_uploaded_(chunks[index]->descriptor.size);
+                                      for (stored_bytes += size;
+                                           stored_bytes >= kPermitBytes && permits.size() > 1;
+                                           stored_bytes -= kPermitBytes)
+                                        permits.pop_front();
+                                      if (!was_uploaded) return;
+                                      uploaded_bytes_.AddTerm(size, GetTime());
+                                      on_uploaded_(size);
                                     }});
 }
 

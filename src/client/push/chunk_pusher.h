@@ -4,6 +4,7 @@
 
 #include "async/notifier.h"
 #include "async/semaphore.h"
+#include "base/decaying_sum.h"
 #include "client/journal/journal.h"
 #include "client/push/pending_chunk.h"
 #include "client/push/shard_monitor.h"
@@ -30,6 +31,9 @@ class ChunkPusher {
   // upload window, so that they do not delay those of other shards.
   void EnqueueDeferredChunks();
 
+  // A caller waits for a commit. The next uploads are then not delayed to share log entries.
+  void RecordWaiter() { waiter_time_ = GetTime(); }
+
   // Starts no upload until `resume_time` or the next call of Resume.
   void PauseUntil(TimePoint resume_time) { resume_time_ = resume_time; }
   void Resume();
@@ -38,9 +42,12 @@ class ChunkPusher {
   void Stop();
 
  private:
+  using Permits = std::deque<Semaphore::Permit>;
+
   Task<> DispatchBatches();
-  Task<> StoreBatch(PendingChunkList chunks, Semaphore::Permit permit);
-  Task<Status> UploadChunks(const PendingChunkList& chunks);
+  Task<> StoreBatch(PendingChunkList chunks, Permits permits);
+  uint32_t SelectMaxDelay(const PendingChunkList& chunks) const;
+  Task<Status> UploadChunks(const PendingChunkList& chunks, Permits& permits);
   Task<> WaitUntilBlocked(const PendingChunkList& chunks);
   Task<> RetryRead(std::shared_ptr<PendingChunk> chunk);
   Task<> ConfirmChunks(PendingChunkList chunks);
@@ -52,15 +59,18 @@ class ChunkPusher {
   Journal& journal_;
   ShardMonitor& monitor_;
   ChunkUploader uploader_;
+  const uint64_t max_in_flight_bytes_;
   const uint64_t max_batch_bytes_;
   const std::function<void(uint64_t)> on_uploaded_;
   Semaphore in_flight_bytes_;
+  DecayingSum uploaded_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   PendingChunkList deferred_chunks_;
   size_t unreadable_chunk_count_ = 0;
   Status last_read_error_;
   bool is_dispatching_ = false;
   TimePoint resume_time_ = TimePoint::min();
+  TimePoint waiter_time_ = TimePoint::min();
   Notifier resumed_;
   TaskScope scope_;
 };

@@ -414,9 +414,10 @@ Task<Status> ShardPipeline::WaitUntilReleasedByReplay(InodeId inode) {
   return WaitUntil([this, inode] { return !IsInherited(inode); });
 }
 
-Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
+Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence, CommitWaiter waiter) {
   if (sequence > std::max(awaited_sequence_, watermark_)) {
     awaited_sequence_ = sequence;
+    if (waiter == CommitWaiter::kApplication) pusher_.RecordWaiter();
     ExpediteChunks();
     wakeup_.SetValue();
   }

@@ -11,6 +11,7 @@
 #include "async/task_scope.h"
 #include "async/wait.h"
 #include "client/push/chunk_pusher.h"
+#include "client/push/commit_waiter.h"
 #include "client/push/failure_latch.h"
 #include "client/push/record_backlog.h"
 #include "client/push/repeated_chunks.h"
@@ -97,7 +98,8 @@ class ShardPipeline {
   const std::vector<InodeId>& GetLockedInodes() const { return locked_inodes_; }
   Task<Status> WaitUntilReplayed();
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
-  Task<Status> WaitUntilCommitted(Sequence sequence);
+  Task<Status> WaitUntilCommitted(Sequence sequence,
+                                  CommitWaiter waiter = CommitWaiter::kApplication);
   // After a failure of the journal, waits for the records that it had synced, up to the first whose
   // chunks it cannot deliver.
   Task<> WaitUntilSyncedRecordsCommit();

@@ -1,5 +1,7 @@
 #include "chunk_store/transfer_credits.h"
 
+#include <deque>
+
 #include "async/semaphore.h"
 #include "simulation/simulation_test.h"
 
@@ -77,7 +79,7 @@ TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
       const Semaphore::Permit turn = co_await disk.Acquire();
       co_await SleepFor(1ms);
       last_latency = GetTime() - arrival_time;
-      credits.RecordUpload(kMiB, last_latency);
+      credits.RecordUpload(kMiB, last_latency, environment_.GetWallTime());
       ++upload_count;
     }
   };
@@ -86,6 +88,63 @@ TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
   simulator_.RunFor(5s);
   EXPECT_GT(upload_count, 4400);
   EXPECT_LT(last_latency, 100ms);
+}
+
+// Four leaders share one disk of 1000 MiB/s, behind `path_delay`.
+class SharedDiskCreditsTest : public SimulationTest {
+ protected:
+  void RunUploads(Duration path_delay) {
+    std::deque<TransferCredits> leaders;
+    Semaphore disk(1);
+    const auto upload_repeatedly = [&](TransferCredits& credits) -> Task<> {
+      while (true) {
+        const TransferCredit credit = *co_await credits.Acquire("host", kMiB, 0);
+        const TimePoint arrival_time = GetTime();
+        co_await SleepFor(path_delay);
+        const Semaphore::Permit turn = co_await disk.Acquire();
+        co_await SleepFor(1ms);
+        latencies_.push_back(GetTime() - arrival_time);
+        credits.RecordUpload(kMiB, latencies_.back(), environment_.GetWallTime());
+      }
+    };
+    TaskScope scope;
+    while (leaders.size() < 4) {
+      TransferCredits& credits = leaders.emplace_back(kGiB, 12 * kMiB);
+      for (int count = 0; count < 500; ++count) scope.Spawn(upload_repeatedly(credits));
+    }
+    simulator_.RunFor(30s);
+    latencies_.clear();
+    simulator_.RunFor(20s);
+    std::ranges::sort(latencies_);
+  }
+
+  std::vector<Duration> latencies_;
+};
+
+TEST_F(SharedDiskCreditsTest, WindowFillsALongPath) {
+  RunUploads(150ms);  // The minimum windows would reach 320 MiB/s.
+  EXPECT_GT(latencies_.size(), 20 * 850);
+  EXPECT_LT(latencies_[latencies_.size() / 2], 220ms);
+}
+
+TEST_F(SharedDiskCreditsTest, LeadersDoNotTakeEachOthersQueuesForThePath) {
+  RunUploads(0ms);  // The minimum windows queue for 48 ms.
+  EXPECT_GT(latencies_.size(), 20 * 900);
+  EXPECT_LT(latencies_[latencies_.size() / 2], 75ms);
+}
+
+TEST_F(TransferCreditsTest, DefersOnlyWhileSeveralHostsUploadAndWithinHalfOfTheWindow) {
+  TransferCredits credits(1000);
+  for (int count = 0; count < 2; ++count) EXPECT_OK(Await(credits.Acquire("first", 1, 0)));
+  EXPECT_FALSE(credits.TryDefer(1));
+  EXPECT_OK(Await(credits.Acquire("second", 1, 0)));
+  TransferCredit deferral = credits.TryDefer(500);
+  EXPECT_TRUE(deferral);
+  EXPECT_FALSE(credits.TryDefer(1));
+  deferral.reset();
+  EXPECT_TRUE(credits.TryDefer(1));
+  simulator_.RunFor(2s);
+  EXPECT_FALSE(credits.TryDefer(1));
 }
 
 TEST_F(TransferCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {

@@ -57,6 +57,43 @@ TEST_F(ChunkUploadTest, RepeatedUploadsAreWrittenOnce) {
   EXPECT_LT(GetNodeStatistics(FindLeader()).container_bytes, 300 * kKiB);
 }
 
+TEST_F(ChunkUploadTest, UnawaitedUploadsOfSeveralHostsShareAnEntry) {
+  StartPool();
+  ASSERT_OK(StoreChunks(MakeChunks(1)));
+  // Returns the number of entries for 40 uploads, which start 5 ms apart.
+  const auto count_entries = [&](uint32_t max_delay_ms, Duration max_latency) {
+    const auto get_applied_index = [&] {
+      return TakeValue(Await(router_->Call(GetShard(), GetChunkShardStatisticsRequest{})))
+          .applied_index;
+    };
+    const uint64_t first_index = get_applied_index();
+    TaskScope uploads;
+    for (int count = 0; count < 40; ++count) {
+      uploads.Spawn([&]() -> Task<> {
+        const TimePoint start_time = GetTime();
+        EXPECT_OK(co_await router_->Call(GetShard(), UploadRequest{MakeChunks(1), max_delay_ms}));
+        EXPECT_LT(GetTime() - start_time, max_latency);
+      });
+      simulator_.RunFor(5ms);
+    }
+    EXPECT_TRUE(simulator_.RunUntil([&] { return uploads.size() == 0; }, 1s));
+    return get_applied_index() - first_index;
+  };
+  EXPECT_GT(count_entries(128, 50ms), 20);  // A lone writer does not wait.
+
+  SimulatedProcess& host = simulator_.AddProcess("other-host", {.role = Role::kHost});
+  host.Spawn([&]() -> Task<> {
+    const auto endpoint = RpcEndpoint::Create(host);
+    const auto router = ShardRouter::Create(*endpoint, map_);
+    for (;; co_await SleepFor(100ms))
+      EXPECT_OK(co_await router->Call(GetShard(), UploadRequest{MakeChunks(1), 128}));
+  });
+  simulator_.RunFor(500ms);
+  EXPECT_LE(count_entries(128, 200ms), 4);
+  EXPECT_GT(count_entries(0, 50ms), 20);  // An awaited upload ends the wait of the others.
+  host.Kill();
+}
+
 TEST_F(ChunkUploadTest, ClaimOfADeadHostExpires) {
   StartPool();
   const TestChunks chunks = MakeChunks(3);
