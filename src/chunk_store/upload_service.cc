@@ -55,7 +55,8 @@ Result<std::vector<ContainerRecord>> VerifyUploadedChunks(std::vector<EncodedChu
 
 }  // namespace
 
-ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader, CodedShard* coded)
+ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader,
+                                       CodedShard* coded)
     : shard_(shard), reader_(reader), coded_(coded) {}
 
 Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
@@ -272,7 +273,9 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 
-Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller, std::vector<ContainerRecord> records, TimePoint due_time) {
+Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller,
+                                                        std::vector<ContainerRecord> records,
+                                                        TimePoint due_time) {
   const TimePoint start_time = GetTime();
   Duration deferral{};
   // A coded chunk can need its bytes again although the leader has its own record.
@@ -285,7 +288,8 @@ Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller, 
       const ChunkHash& hash = record.chunk.descriptor.hash;
       if (std::shared_ptr<UploadBatch> batch = batcher_.FindBatch(hash)) {
         awaited.push_back(std::move(batch));
-      } else if (needs_bytes || shard_.index.GetEntry(hash).size == 0 || !shard_.copies.HoldsIndexedChunk(hash)) {
+      } else if (needs_bytes || shard_.index.GetEntry(hash).size == 0 ||
+                 !shard_.copies.HoldsIndexedChunk(hash)) {
         awaited.push_back(batcher_.AddChunk(record));
         continue;
       }

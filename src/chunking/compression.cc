@@ -12,8 +12,10 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMinCompressibleSize = 128;
-// Level 3 stores 4.5% fewer bytes, for 1.5 times the CPU time (journal/1301-zstd-on-hosts.md).
+// Binaries then take 3% more bytes than at level 3, for two thirds of its CPU time. The level's own
+// minimum match length of 6 would make that 5% (journal/1301-zstd-on-hosts.md).
 constexpr int kZstdLevel = 1;
+constexpr int kZstdMinMatchLength = 5;
 
 // Tests whether 512 sampled bytes are uniformly distributed, by counting the pairs of equal bytes.
 // Uniform bytes give 511 pairs, with a standard deviation of 23.
@@ -37,8 +39,11 @@ std::optional<size_t> EncodeZstdFrame(const Buffer& bytes, const MutableBuffer& 
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   HIVEFS_CHECK(context != nullptr);
-  const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(),
-                                        bytes.size(), kZstdLevel);
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);  // The last frame may not have fitted.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kZstdLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, kZstdMinMatchLength);
+  const size_t size =
+      ZSTD_compress2(context.get(), output.data(), output.size(), bytes.data(), bytes.size());
   if (ZSTD_isError(size) != 0) return std::nullopt;
   return size;
 }

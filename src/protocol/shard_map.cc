@@ -52,6 +52,10 @@ const ShardInfo* ShardMap::FindShard(ShardId id) const {
     if (index < shards->size() && (*shards)[index].id == id) return &(*shards)[index];
   }
   for (const auto* shards : {&metadata_shards, &chunk_shards}) {
+    if (shards->empty()) continue;
+    // The ids of a new pool are consecutive.
+    const size_t index = id.value - shards->front().id.value;
+    if (index < shards->size() && (*shards)[index].id == id) return &(*shards)[index];
     const auto shard = std::ranges::find(*shards, id, &ShardInfo::id);
     if (shard != shards->end()) return &*shard;
   }
