@@ -16,7 +16,8 @@ such costs, and a slack of a sixteenth (at most 16 MiB) fit. The same test cover
 A charge ends when its record is journaled, so a journal still fills almost completely.
 
 With the default sizes the rule has no effect until the journal is about 85% full. With a journal of a few MiB it limits the bytes in flight, so a waiting
-writer sends its chunks without the usual delay of 60 ms.
+writer sends its chunks without the usual delay of 60 ms. In two alternating runs on a busy machine, one stream of new data committed 0.31 and 0.28 GB/s with a journal of 8 MiB,
+against 0.52 and 0.49 before. With 64 and 900 MiB it was no slower.
 
 ## What remains
 
