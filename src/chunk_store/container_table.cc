@@ -1,5 +1,7 @@
 #include "chunk_store/container_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <numeric>
 #include <span>
@@ -37,7 +39,7 @@ struct MergedRange {
   ContainerId container;
   uint32_t begin = 0;
   uint32_t end = 0;
-  std::vector<size_t> indexes;
+  absl::InlinedVector<size_t, 2> indexes;
 };
 
 // The chunks that one upload brought to one shard are adjacent, and are usually read together.
@@ -318,18 +320,24 @@ Task<Result<Buffer>> ContainerTable::ReadCopy(ChunkLocation location) {
 
 Task<std::vector<Result<Buffer>>> ContainerTable::ReadCopies(std::vector<ChunkLocation> locations) {
   const std::vector<MergedRange> ranges = MergeLocations(locations);
-  std::vector<Task<Result<Buffer>>> reads;
+  std::vector<Future<Result<Buffer>>> reads;
   reads.reserve(ranges.size());
-  for (const MergedRange& range : ranges)
-    reads.push_back(ReadRange(range.container, range.begin, range.end));
-  const std::vector<Result<Buffer>> buffers = co_await AwaitAll(std::move(reads));
+  std::optional<TaskScope> opening_reads;  // The read of an open file needs no task.
+  for (const MergedRange& range : ranges) {
+    if (const std::shared_ptr<File> file = FindOpenFile(range.container)) {
+      reads.push_back(file->Read(range.begin, range.end - range.begin));
+      continue;
+    }
+    if (!opening_reads) opening_reads.emplace();
+    reads.push_back(opening_reads->Submit(
+        [this, &range] { return ReadRange(range.container, range.begin, range.end); }));
+  }
 
   std::vector<Result<Buffer>> copies(locations.size(), Buffer());
-  for (auto buffer = buffers.begin(); const MergedRange& range : ranges) {
-    for (const size_t index : range.indexes) {
-      copies[index] = buffer->ok() ? ExtractCopy(**buffer, range.begin, locations[index]) : *buffer;
-    }
-    ++buffer;
+  for (auto read = reads.begin(); const MergedRange& range : ranges) {
+    const Result<Buffer> buffer = co_await *read++;
+    for (const size_t index : range.indexes)
+      copies[index] = buffer.ok() ? ExtractCopy(*buffer, range.begin, locations[index]) : buffer;
   }
   co_return copies;
 }

@@ -12,6 +12,14 @@ namespace {
 
 constexpr size_t kVerificationBatchCount = 64;
 
+LocatedChunk MakeLocatedChunk(const ChunkHash& hash, const ChunkLocation& location, Buffer bytes) {
+  return {.chunk = {.descriptor = {.hash = hash, .size = location.size},
+                    .compression = location.compression,
+                    .bytes = std::move(bytes),
+                    .fragment = location.fragment},
+          .location = location};
+}
+
 }  // namespace
 
 bool IsAbsenceError(const Status& status) {
@@ -38,13 +46,24 @@ Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadRequestedCopies(
   }
   std::vector<Result<Buffer>> buffers =
       co_await shard_.node.containers.ReadCopies(std::move(locations));
+  std::vector<Result<LocatedChunk>> chunks;
+  chunks.reserve(copies.size());
+  std::vector<size_t> checked_indexes;
   std::vector<Task<Result<LocatedChunk>>> checks;
-  checks.reserve(copies.size());
   for (auto buffer = buffers.begin(); const RequestedCopy& copy : copies) {
-    checks.push_back(
-        CompleteMergedRead(copy, copy.location ? std::move(*buffer++) : Buffer(), verifies_hashes));
+    Result<Buffer> bytes = copy.location ? std::move(*buffer++) : Buffer();
+    if (copy.location && bytes.ok() && !verifies_hashes) {  // The usual case needs no task.
+      chunks.emplace_back(MakeLocatedChunk(copy.hash, *copy.location, *std::move(bytes)));
+      continue;
+    }
+    checked_indexes.push_back(chunks.size());
+    chunks.emplace_back(LocatedChunk());
+    checks.push_back(CompleteMergedRead(copy, std::move(bytes), verifies_hashes));
   }
-  co_return co_await AwaitAll(std::move(checks));
+  if (checks.empty()) co_return chunks;
+  for (auto index = checked_indexes.begin(); auto& chunk : co_await AwaitAll(std::move(checks)))
+    chunks[*index++] = std::move(chunk);
+  co_return chunks;
 }
 
 Task<Result<LocatedChunk>> CopyReader::CompleteMergedRead(RequestedCopy copy, Result<Buffer> bytes,
@@ -77,15 +96,12 @@ Task<Result<LocatedChunk>> CopyReader::ReadSingleCopy(RequestedCopy copy, bool v
 Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation location,
                                                  Result<Buffer> bytes, bool verifies_hash) {
   if (!bytes.ok()) co_return bytes.status();
-  EncodedChunk chunk{.descriptor = {.hash = hash, .size = location.size},
-                     .compression = location.compression,
-                     .bytes = *std::move(bytes),
-                     .fragment = location.fragment};
-  if (verifies_hash && !chunk.fragment) {
+  LocatedChunk copy = MakeLocatedChunk(hash, location, *std::move(bytes));
+  if (verifies_hash && !location.fragment) {
     HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
-        [chunk] { return Status(VerifyChunk(chunk).status()); }));
+        [chunk = copy.chunk] { return Status(VerifyChunk(chunk).status()); }));
   }
-  co_return LocatedChunk{.chunk = std::move(chunk), .location = location};
+  co_return copy;
 }
 
 Task<Status> CopyReader::VerifyCopies(std::string caller_name, std::vector<ChunkHash> hashes) {

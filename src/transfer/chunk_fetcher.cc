@@ -100,8 +100,7 @@ class ChunkFetcher::GroupRead {
   }
 
   // Ends when the next replica should be asked too. The mean latency grows while replies queue.
-  Task<> WaitForHedge(NodeId node, std::optional<Semaphore::Permit>& permit) {
-    const TimePoint start_time = GetTime();
+  Task<> WaitForHedge(NodeId node, std::optional<Semaphore::Permit>& permit, TimePoint start_time) {
     const auto get_hedge_time = [&] {
       return start_time + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
     };
@@ -109,6 +108,7 @@ class ChunkFetcher::GroupRead {
       while (GetTime() < get_hedge_time()) {
         co_await SleepUntil(std::min(get_hedge_time(), GetTime() + kReplyProgressTimeout));
       }
+      if (round_count_ > 0 && !start_times_.contains(node)) co_return;  // A member has answered.
       fetcher_.DemoteNode(node);
       const bool may_be_queued =
           GetTime() < start_time + kReplyProgressTimeout || IsReplyQueued(node);
@@ -135,7 +135,7 @@ class ChunkFetcher::GroupRead {
       bool is_hedge_due = false;
       if (&node != &nodes.back()) {
         hedge_timer.Spawn([&]() -> Task<> {
-          co_await WaitForHedge(node.id, hedge_permit);
+          co_await WaitForHedge(node.id, hedge_permit, GetTime());
           is_hedge_due = true;
           request_ended_.NotifyAll();
         });
@@ -185,7 +185,9 @@ class ChunkFetcher::GroupRead {
     answer_count_ = 0;
     if (is_first_round) {
       for (auto& [node, request] : PlanFirstRound(*map, *shard))
-        member_requests_.Spawn(ReadFromMember(*map->FindNode(node), std::move(request)));
+        member_requests_.Spawn(ReadFromMember(map, node, std::move(request)));
+      TaskScope hedge_timer;
+      hedge_timer.Spawn(WaitForMemberHedge());
       co_await wait_for_requests(/*ends_at_hedge=*/true);
     }
     if (!pending_.empty()) {
@@ -215,15 +217,22 @@ class ChunkFetcher::GroupRead {
     return PlanRecordReads(GetErasureCode(map), shard, GetPendingHashes(), get_penalty);
   }
 
-  Task<> ReadFromMember(NodeInfo node, ReadChunksRequest request) {
-    TaskScope hedge_timer;
-    hedge_timer.Spawn([&]() -> Task<> {
-      co_await WaitForHedge(node.id, member_hedge_permit_);
-      is_hedge_due_ = true;
-      request_ended_.NotifyAll();
-    });
+  // One timer serves all requests of the first round, since they start together.
+  Task<> WaitForMemberHedge() {
+    const TimePoint start_time = GetTime();
+    co_await SleepFor(kMinHedgeDelay);
+    for (NodeId node; !start_times_.empty() && !start_times_.contains(node);) {
+      node = start_times_.begin()->first;
+      co_await WaitForHedge(node, member_hedge_permit_, start_time);
+    }
+    for (const auto& request : start_times_) fetcher_.DemoteNode(request.first);
+    is_hedge_due_ |= !start_times_.empty();
+    request_ended_.NotifyAll();
+  }
+
+  Task<> ReadFromMember(std::shared_ptr<const ShardMap> map, NodeId id, ReadChunksRequest request) {
+    const NodeInfo& node = *map->FindNode(id);
     Result<ReadChunksReply> reply = co_await CallNode(node, request);
-    hedge_timer.CancelAll();
     if (reply.ok()) co_await AcceptRecords(node, std::move(reply->chunks));
     is_hedge_due_ |= !reply.ok();
     co_await EndRequest(node, reply.status(), /*is_exhaustive=*/false);

@@ -53,6 +53,8 @@ DecodingJob RecordCollector::AddRecords(NodeId source, std::vector<EncodedChunk>
              other.descriptor.size == descriptor.size && other.bytes == record.bytes;
     };
     if (std::ranges::any_of(chunk.records, is_equal)) continue;
+    if (chunk.records.empty() && record.fragment)
+      chunk.records.reserve(record.fragment->data_count);
     chunk.records.push_back(std::move(record));
     Extension<FragmentId> required_fragment;
     if (RequiresFragments() && fragments_->contains(descriptor.hash))

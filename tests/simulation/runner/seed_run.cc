@@ -301,9 +301,16 @@ class SeedRun {
   Task<Status> AuditSettledPool() {
     ShardRouter& router = cluster_.router();
     const bool scrubs = event_counts_.contains("fault.bit_flip");
-    HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, LogStep));
+    // An erasure-coded pool keeps whole copies while a member is marked as slow, or has no space.
+    while (is_erasure_coded_ && std::ranges::any_of((co_await CollectPoolStatus(router)).map.nodes,
+                                                    &NodeInfo::is_slow)) {
+      co_await SleepFor(1s);
+    }
+    const SettleOutcome outcome = HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, LogStep));
+    const bool may_keep_copies = kind_ == SeedKind::kFullPool && !outcome.problems.empty() &&
+                                 outcome.problems.front().starts_with("no space to encode");
     const PoolAudit audit = HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, LogStep));
-    if (const uint64_t count = audit.findings.unsettled_chunks; count > 0) {
+    if (const uint64_t count = audit.findings.unsettled_chunks; count > 0 && !may_keep_copies) {
       co_return MakeError(ErrorCode::kCorruption, "{} chunks have a copy on a non-holder", count);
     }
     if (!audit.snapshots.problems.empty())
