@@ -15,6 +15,7 @@ def pytest_addoption(parser):
     group.addoption("--fault-seconds", type=int, default=20, help="least duration of fault tests")
     group.addoption("--power-cuts", type=int, default=60, help="number of host power cuts")
     group.addoption("--full-size", action="store_true", help="do not scale scenarios down")
+    group.addoption("--erasure-code", help="K+M for each cluster whose test sets no redundancy")
     group.addoption("--keep-files", action="store_true", help="keep each test's directory")
     group.addoption("--shard", default="0/1", help="INDEX/COUNT: run every COUNT-th test")
     group.addoption("--cores-per-worker", type=int, default=4, help="for --numprocesses=auto")

@@ -59,6 +59,10 @@ def start_cluster(request, tmp_path):
     def start(journal_size="64MiB", **options):
         cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
         clusters.append(cluster)
+        code = request.config.getoption("erasure_code")
+        if code and not {"replicas", "erasure_code"} & set(options):
+            node_count = max(options.get("nodes", 0), sum(map(int, code.split("+"))))
+            options |= {"erasure_code": code, "experimental": True, "nodes": node_count}
         cluster.up(journal_size=journal_size, **options)
         return cluster
 

@@ -96,13 +96,15 @@ def test_reads_and_writes_work_without_two_nodes(start_coded_cluster, nodes):
     assert_files_read_on_a_new_mount(cluster, hashes)
 
 
-def test_lost_rack_moves_nothing_and_stops_nothing(start_coded_cluster):
+def test_pool_settles_without_a_rack_and_again_with_it(start_coded_cluster):
     cluster = start_coded_cluster(nodes=9, racks=3, dead_node_timeout="2s")
     hashes = write_files(cluster, "before", 4, 4 * MIB)
     rack = ["node-0", "node-3", "node-6"]
     cluster.kill(*rack)
     hashes |= write_files(cluster, "during", 4, 4 * MIB)
     assert_files_read_on_a_new_mount(cluster, hashes)
+    cluster.assert_consistent()
+    assert len(list_first_records(cluster, "during-0")) == 6
     cluster.start(*rack)
     cluster.wait_until_healthy()
     cluster.assert_consistent()

@@ -3,14 +3,13 @@
 #include <set>
 
 #include "chunk_store/coding/record_census.h"
+#include "chunk_store/coding/record_repair.h"
 #include "chunk_store/stored_rows.h"
-#include "transfer/chunk_fetcher.h"
 
 namespace hivefs {
 namespace {
 
 constexpr char kOrphanTag = 'o';
-constexpr Duration kOrphanTransferTimeout = 20s;
 
 std::string MakeOrphanKey(const ScannedRecord& record) {
   return MakeKey(kOrphanTag, record.hash, record.location.container, record.location.offset);
@@ -50,24 +49,6 @@ Task<std::set<ChunkHash>> SelectOrphanHashes(ChunkShardContext& shard,
     if (!is_readable[index]) hashes.insert(quorums[index].hash);
   }
   co_return hashes;
-}
-
-// Removes the chunks that it has stored from `hashes`.
-Task<Status> StoreDecodableChunks(ChunkShardContext& shard, std::set<ChunkHash>& hashes) {
-  ChunkFetcher fetcher(shard.node.environment, shard.node.router);
-  const std::vector<ChunkHash> all_hashes(hashes.begin(), hashes.end());
-  for (const auto& batch : SplitHashes(all_hashes, kMaxRequestChunkBytes / kMaxChunkSize)) {
-    UploadRequest upload;
-    for (Result<EncodedChunk>& chunk :
-         co_await fetcher.ReadEncodedChunks(batch, GetTime() + kOrphanTransferTimeout)) {
-      if (chunk.ok()) upload.chunks.push_back(*std::move(chunk));
-    }
-    if (upload.chunks.empty()) continue;
-    HIVEFS_CO_TRY(
-        co_await shard.node.router.Call(shard.id, upload, GetTime() + kOrphanTransferTimeout));
-    for (const EncodedChunk& chunk : upload.chunks) hashes.erase(chunk.descriptor.hash);
-  }
-  co_return Status();
 }
 
 }  // namespace

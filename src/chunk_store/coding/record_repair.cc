@@ -1,6 +1,8 @@
 #include "chunk_store/coding/record_repair.h"
 
 #include "chunk_store/coding/record_census.h"
+#include "chunk_store/stored_rows.h"
+#include "transfer/chunk_fetcher.h"
 
 namespace hivefs {
 
@@ -18,8 +20,8 @@ Task<std::vector<ChunkHash>> ResolveUnassignedRecords(ChunkShardContext& shard,
       quorums.push_back({hash, CountAssignedRecords(code, *layout)});
     } else if (IsRecordOfLayout(*layout, location->fragment)) {
       // This fragment belongs to another position, whose member may lack it. So the chunk must be
-      // readable from the new fragment and those that the other members confirm.
-      quorums.push_back({hash, code.data_count - 1});
+      // readable from the other members alone, and the new fragment is then a spare one.
+      quorums.push_back({hash, code.data_count});
     } else {
       replaceable.push_back(hash);
       continue;
@@ -29,19 +31,43 @@ Task<std::vector<ChunkHash>> ResolveUnassignedRecords(ChunkShardContext& shard,
   if (quorums.empty()) co_return replaceable;
   const std::vector<bool> is_confirmed =
       co_await ConfirmRecords(shard, quorums, /*verifies_records=*/true);
+  std::set<ChunkHash> rewritten;
   for (size_t index = 0; index < quorums.size(); ++index) {
     const ChunkHash& hash = quorums[index].hash;
-    if (!is_confirmed[index] || shard.copies.FindLocation(hash) != examined[index].first ||
+    if (shard.copies.FindLocation(hash) != examined[index].first ||
         shard.index.ReadEntry(hash).layout != examined[index].second) {
       continue;
     }
     if (shard.GetAssignment(hash).has_record) {
-      replaceable.push_back(hash);
-    } else {
+      if (is_confirmed[index]) {
+        replaceable.push_back(hash);
+      } else {
+        rewritten.insert(hash);
+      }
+    } else if (is_confirmed[index]) {
       shard.copies.EraseChunk(hash);
     }
   }
+  // Members that have exchanged their positions would otherwise wait for each other.
+  std::ignore = co_await StoreDecodableChunks(shard, rewritten);
   co_return replaceable;
+}
+
+Task<Status> StoreDecodableChunks(ChunkShardContext& shard, std::set<ChunkHash>& hashes) {
+  constexpr Duration kRewriteTimeout = 20s;
+  ChunkFetcher fetcher(shard.node.environment, shard.node.router);
+  const std::vector<ChunkHash> all_hashes(hashes.begin(), hashes.end());
+  for (const auto& batch : SplitHashes(all_hashes, kMaxRequestChunkBytes / kMaxChunkSize)) {
+    UploadRequest upload;
+    for (Result<EncodedChunk>& chunk :
+         co_await fetcher.ReadEncodedChunks(batch, GetTime() + kRewriteTimeout)) {
+      if (chunk.ok()) upload.chunks.push_back(*std::move(chunk));
+    }
+    if (upload.chunks.empty()) continue;
+    HIVEFS_CO_TRY(co_await shard.node.router.Call(shard.id, upload, GetTime() + kRewriteTimeout));
+    for (const EncodedChunk& chunk : upload.chunks) hashes.erase(chunk.descriptor.hash);
+  }
+  co_return Status();
 }
 
 Task<std::vector<bool>> ConfirmReadableChunks(ChunkShardContext& shard,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "chunk_store/shard_context.h"
@@ -11,6 +12,10 @@ namespace hivefs {
 // hashes whose records may be replaced now. All others must wait for another member.
 Task<std::vector<ChunkHash>> ResolveUnassignedRecords(ChunkShardContext& shard,
                                                       std::vector<ChunkHash> hashes);
+
+// Uploads those of `hashes` that the replicas' records decode, and removes them from the set. The
+// leader stores each again unless the members confirm its assigned records.
+Task<Status> StoreDecodableChunks(ChunkShardContext& shard, std::set<ChunkHash>& hashes);
 
 // Returns for each of `hashes` whether the members confirm enough intact records for a read.
 Task<std::vector<bool>> ConfirmReadableChunks(ChunkShardContext& shard,

@@ -217,6 +217,35 @@ TEST_P(CodedRepairTest, ReversedMovesLeaveEachFragmentOnce) {
   ExpectExactRecords(chunks);
 }
 
+TEST_P(CodedRepairTest, MemberThatGetsAnotherPositionReplacesItsFragments) {
+  StartCodedPool({.node_count = 7, .dead_node_timeout = 3s});
+  TestChunks chunks = MakeChunks(400, 32 * kKiB);
+  for (const EncodedChunk& chunk : MakeChunks(60, 100)) chunks.push_back(chunk);
+  ReferenceAndStore(chunks);
+  const std::array members{GetFollower(0), GetFollower(1)};
+  size_t spare = 0;
+  while (FetchShardInfo().HasReplicaOn(map_.nodes[spare].id)) ++spare;
+  const auto get_position = [&] { return FindPosition(FetchShardInfo(), map_.nodes[spare].id); };
+  simulator_.fabric().LimitReceiveRate(nodes_[spare]->name(), 2 * kMiB);
+  nodes_[members[0]]->Kill();
+  while (GetNodeStatistics(spare).counters.repaired_bytes == 0) simulator_.RunFor(20ms);
+  const std::optional<uint32_t> first_position = get_position();
+  nodes_[members[1]]->Kill();
+  StartNode(members[0]);
+  for (const TimePoint deadline = GetTime() + 60s;
+       !get_position() || get_position() == first_position;) {
+    ASSERT_LT(GetTime(), deadline);
+    simulator_.RunFor(20ms);
+  }
+  ASSERT_GT(GetNodeStatistics(spare).stored_bytes, 0);
+  ExpectReadable(chunks);
+  simulator_.fabric().RemoveReceiveRateLimit(nodes_[spare]->name());
+  WaitForPlacement();
+  StartNode(members[1]);
+  simulator_.RunFor(60s);
+  ExpectExactRecords(chunks);
+}
+
 TEST_P(CodedRepairTest, MovesBetweenTheRecordsAndTheirEntryLoseNothing) {
   StartCodedPool({.node_count = 9});
   const std::array sources{GetFollower(0), GetFollower(1), GetFollower(2)};
