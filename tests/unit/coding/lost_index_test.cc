@@ -37,23 +37,31 @@ class LostIndexTest : public CodedPoolTest {
     return images;
   }
 
+  // The last node stays down, so that no conversion uses the records that the start has staged.
   void RestoreFirstDisks(const DiskImages& backups) {
     for (SimulatedProcess* node : nodes_) node->Kill();
     for (size_t index = 0; index < nodes_.size(); ++index) {
       SimulatedDiskImage image = nodes_[index]->disk().TakeSnapshot();
       image.ReplaceDirectory("/disk-0", backups[index]);
       nodes_[index]->disk().RestoreSnapshot(image);
-      StartNode(index);
+      if (index + 1 < nodes_.size()) StartNode(index);
     }
-    simulator_.RunFor(5s);
+    // These entries move the fence past the lost batches.
+    for (int count = 0; count < 30; ++count) ASSERT_OK(StoreChunks(MakeChunks(1, 100)));
+    simulator_.RunFor(1s);
   }
 
   // Each node compacts as far as it may before the next one has scanned its containers.
   void ScanContainersInTurn() {
-    for (size_t count = 0; count < 2 * nodes_.size(); ++count) {
-      const size_t index = (count + GetParam()) % nodes_.size();
+    const size_t running_count = nodes_.size() - 1;
+    for (size_t count = 0; count < 2 * running_count; ++count) {
+      const size_t index = (count + GetParam()) % running_count;
       ASSERT_OK(CallNode(index, {}, SettleChunksRequest{.scrubs = true}));
     }
+    StartNode(running_count);
+    simulator_.RunFor(60s);
+    for (int count = 0; count < 2; ++count)
+      ASSERT_OK(Await(router_->Call(kControlShard, RunGcRequest{})));
   }
 };
 
@@ -76,6 +84,7 @@ TEST_P(LostIndexTest, UnindexedChunksAreDecodedFromOneOfTwoEncodings) {
   }
   ASSERT_OK(UploadChunks(chunks));
   RestoreFirstDisks(backups);
+  ASSERT_EQ(GetReadError(chunks.back()), ErrorCode::kNotFound);
   ScanContainersInTurn();
   ExpectExactRecords(chunks);
   ExpectEmptyAfterRelease(prepare_id);
@@ -91,8 +100,16 @@ TEST_P(LostIndexTest, FragmentsSurviveAnIndexThatNamesTheirRemovedCopies) {
   }
   DiskImages backups;
   for (SimulatedProcess* node : nodes_) backups.push_back(node->disk().TakeSnapshot());
+  std::vector<std::string> copy_paths;
+  for (SimulatedProcess* node : nodes_) {
+    std::ranges::copy_if(node->disk().ListFiles(), std::back_inserter(copy_paths),
+                         [](const std::string& path) { return path.ends_with(".chunks"); });
+  }
   StartNode(member);
   ExpectExactRecords(chunks);
+  for (SimulatedProcess* node : nodes_)
+    ASSERT_THAT(node->disk().ListFiles(),
+                testing::Each(testing::Not(testing::AnyOfArray(copy_paths))));
   RestoreFirstDisks(backups);
   ASSERT_NE(LookUpLayout(chunks[0]).copy_positions, 0);
   ScanContainersInTurn();
