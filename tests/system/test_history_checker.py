@@ -616,6 +616,14 @@ def build_pool_state(changes):
     return [make_call("pool_state", 0, 0, details=details)]
 
 
+@plant_violation("exact replicas", {}, {"fragments": [0, 1, 1]}, {"nodes": "abb"})
+@plant_violation("exact replicas", {}, {"has_parity": False}, {"copy_count": 2})
+@plant_violation("exact replicas", {}, {"fragments": [None, None], "nodes": "ab", "copy_count": 2})
+def build_coded_pool_state(changes):
+    extent = {"nodes": "abc", "fragments": [0, 1, 2], "has_parity": True, "stored_sizes": [2048]}
+    return build_pool_state({"erasure_code": "2+1", "copy_count": 3} | extent | changes)
+
+
 @pytest.mark.parametrize("promise, build_history, correct_value, planted_value", CASES)
 def test_rejects_only_the_planted_violation(promise, build_history, correct_value, planted_value):
     assert check_history(build_history(correct_value)).violations == []

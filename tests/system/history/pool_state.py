@@ -7,10 +7,12 @@ import stat
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from harness.commands import run_hivefs
 from history.checks.timeline import VISIBILITY_SECONDS
+from history.parity import has_valid_parity
 
 
 def record_drain(recorder, mount, host, acknowledges_loss=False):
@@ -28,9 +30,9 @@ def record_drain(recorder, mount, host, acknowledges_loss=False):
     return has_loss
 
 
-def compute_replica_checksum(replica):
+def read_replica(replica):
     with open(replica["path"], "rb") as file:
-        return zlib.crc32(os.pread(file.fileno(), replica["stored_size"], replica["offset"]))
+        return os.pread(file.fileno(), replica["stored_size"], replica["offset"])
 
 
 class PoolInspector:
@@ -58,13 +60,18 @@ class PoolInspector:
         process = run_hivefs(*arguments, "--json", "--config", self._admin_config, check=check)
         return json.loads(process.stdout)
 
-    def _list_extents(self, path):
+    def _list_extents(self, erasure_code, path):
         extents = self._query_pool("info", path, "--max-extents", 100_000)["extents"]
         for extent in extents:
             replicas = extent.pop("replicas")
+            replicas.sort(key=lambda replica: replica.get("fragment_index", -1))
             extent["nodes"] = [replica["node"] for replica in replicas]
-            readable_replicas = replicas if self._has_local_disks else []
-            extent["checksums"] = list(map(compute_replica_checksum, readable_replicas))
+            records = list(map(read_replica, replicas if self._has_local_disks else []))
+            extent["checksums"] = list(map(zlib.crc32, records))
+            if erasure_code:
+                extent["stored_sizes"] = [replica["stored_size"] for replica in replicas]
+                extent["fragments"] = [replica.get("fragment_index") for replica in replicas]
+                extent["has_parity"] = has_valid_parity(records, int(erasure_code.split("+")[0]))
         return extents
 
     def _record_state(self):
@@ -83,5 +90,6 @@ class PoolInspector:
         }
         with ThreadPoolExecutor(4) as executor:
             paths = paths_by_inode.values()
-            details["files"] = dict(zip(paths, executor.map(self._list_extents, paths)))
+            list_extents = partial(self._list_extents, details["status"].get("erasure_code"))
+            details["files"] = dict(zip(paths, executor.map(list_extents, paths)))
         self._recorder.add_operation("pool_state", end=time.time(), details=details)
