@@ -98,13 +98,10 @@ Task<Result<bool>> SnapshotReadService::VisitRows(SnapshotId snapshot, std::stri
 }
 
 std::optional<Inode> SnapshotReadService::FindInode(SnapshotId snapshot, InodeId id) {
-  const std::optional<std::string> row =
-      context_.tables.versions().FindRow(snapshot.number, MakeKey(kInodeTag, id));
-  if (!row) return std::nullopt;
-  Inode inode = *Decode<Inode>(*row);
-  if (inode.attributes.link_count == 0) return std::nullopt;
-  inode.owner = {};
-  inode.unfinished_size.reset();
+  std::optional<Inode> inode = context_.tables.versions().FindInode(snapshot, id);
+  if (!inode) return std::nullopt;
+  inode->owner = {};
+  inode->unfinished_size.reset();
   return inode;
 }
 

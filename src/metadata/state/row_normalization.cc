@@ -48,6 +48,8 @@ Result<std::string> NormalizeSnapshotRow(std::string_view key, std::string_view 
   if (key.front() == kSnapshotTag) return ReencodeRow<StoredSnapshot>(key, 1, value);
   const bool is_version = key.front() == kVersionTag;
   HIVEFS_TRY(CheckVersionedKey(is_version ? GetVersionedKey(key) : key.substr(prefix_size)));
+  if (is_version && value.empty() && GetVersionedKey(key).front() == kInodeTag)
+    return MakeError(ErrorCode::kCorruption, "the version of an inode is empty");
   if (is_version && !value.empty()) return NormalizeRow(GetVersionedKey(key), value);
   return std::string(value);
 }

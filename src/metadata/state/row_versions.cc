@@ -19,6 +19,11 @@ std::string MakeSnapshotKey(SnapshotId snapshot) {
   return MakeKey(kSnapshotTag, snapshot.project, snapshot.number);
 }
 
+// `inode` is a value that the inode has had since the cut of `snapshot`. An absent one has no link.
+bool IsInSnapshot(const Inode& inode, const StoredSnapshot& snapshot) {
+  return inode.attributes.link_count > 0 && inode.version <= snapshot.cut_version;
+}
+
 }  // namespace
 
 std::string_view GetVersionedKey(std::string_view version_key) {
@@ -80,8 +85,8 @@ bool RowVersions::IsRetained(SnapshotId snapshot) const {
   return found != snapshots_.end() && !found->second.is_deleting;
 }
 
-void RowVersions::AddSnapshot(SnapshotId snapshot) {
-  snapshots_.try_emplace(snapshot);
+void RowVersions::AddSnapshot(SnapshotId snapshot, uint64_t cut_version) {
+  snapshots_.try_emplace(snapshot, StoredSnapshot{cut_version});
   changed_snapshots_.insert(snapshot);
 }
 
@@ -117,9 +122,25 @@ bool RowVersions::ContinueDeletion(SnapshotId snapshot) {
   return true;
 }
 
-void RowVersions::OverrideRow(SnapshotId snapshot, std::string_view key, const std::string& value) {
+void RowVersions::PrepareInodeWrite(ProjectId project, const Inode& stored) {
+  if (snapshots_.empty()) return;
+  ViolateCut(CutPhase::kHolding);
+  const auto base = FindPreviousRetained({project, kEndNumber});
+  if (base != snapshots_.end() && IsInSnapshot(stored, base->second))
+    PutVersion(base, MakeKey(kInodeTag, stored.id), EncodeToString(stored));
+}
+
+void RowVersions::HideEntry(SnapshotId snapshot, std::string_view key) {
   const auto position = snapshots_.find(snapshot);
-  if (!HasVersion(key, position, {snapshot.project, kEndNumber})) PutVersion(position, key, value);
+  if (!HasVersion(key, position, {snapshot.project, kEndNumber})) PutVersion(position, key, "");
+}
+
+std::optional<Inode> RowVersions::FindInode(SnapshotId snapshot, InodeId id) {
+  const std::optional<std::string> row = FindRow(snapshot.number, MakeKey(kInodeTag, id));
+  if (!row) return std::nullopt;
+  Inode inode = *Decode<Inode>(*row);
+  if (!IsInSnapshot(inode, snapshots_.at(snapshot))) return std::nullopt;
+  return inode;
 }
 
 std::optional<std::string> RowVersions::FindRow(SnapshotNumber number, std::string_view key) {
@@ -188,6 +209,7 @@ bool RowVersions::HasVersion(std::string_view key, Position first, SnapshotId en
 }
 
 void RowVersions::SaveVersion(ProjectId project, std::string_view key, bool is_deletion) {
+  HIVEFS_CHECK(key.front() != kInodeTag, "an inode is written without PrepareInodeWrite");
   ViolateCut(CutPhase::kHolding);
   const SnapshotId end{project, kEndNumber};
   const auto base = FindPreviousRetained(end);
@@ -212,6 +234,10 @@ size_t RowVersions::MergeVersion(Position snapshot, std::string_view key) {
   const size_t run_count = DeleteVersion(snapshot, key, *value);
   const auto previous = FindPreviousRetained(snapshot->first);
   if (previous == snapshots_.end()) return run_count;
+  if (key.front() == kInodeTag) {
+    if (IsInSnapshot(*Decode<Inode>(*value), previous->second)) PutVersion(previous, key, *value);
+    return run_count;
+  }
   if (!HasVersion(key, previous, snapshot->first)) PutVersion(previous, key, *value);
   DropRedundantVersion(previous, key);
   return run_count;

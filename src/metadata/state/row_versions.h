@@ -5,6 +5,9 @@
 // version, under that snapshot's number. In snapshot N, a row has the value of its first version
 // with a number of at least N, or else its live value. Each extent of a version is one reference to
 // its chunk.
+//
+// Inode::version tells whether an inode has changed or appeared since a snapshot. So inodes need no
+// read of their versions, and a new one gets no version (models/snapshot_inodes.pml).
 
 #include <functional>
 #include <map>
@@ -26,6 +29,7 @@ struct CutState {
 };
 
 struct StoredSnapshot {
+  uint64_t cut_version = 0;  // An inode with a higher Inode::version has changed since the cut.
   SnapshotUsage usage;
   bool is_deleting = false;
   std::string next_merged_key;  // The deletion has merged the versions of all lower keys.
@@ -65,20 +69,23 @@ class RowVersions {
   const std::map<SnapshotId, StoredSnapshot>& snapshots() const { return snapshots_; }
   bool IsRetained(SnapshotId snapshot) const;
   // The number of `snapshot` exceeds all earlier ones.
-  void AddSnapshot(SnapshotId snapshot);
+  void AddSnapshot(SnapshotId snapshot, uint64_t cut_version);
   void BeginDeletion(SnapshotId snapshot);
   // Does a bounded part of a deletion. Returns true once `snapshot` is gone.
   bool ContinueDeletion(SnapshotId snapshot);
 
-  // Precedes each write to the store.
+  // Precedes each write of a row other than an inode.
   void PrepareWrite(ProjectId project, std::string_view key, bool is_deletion) {
     if (!snapshots_.empty() && IsVersionedKey(key)) SaveVersion(project, key, is_deletion);
   }
-  // Gives `key` another value than its live one in `snapshot`, which was just added. An empty
-  // `value` is an absent row.
-  void OverrideRow(SnapshotId snapshot, std::string_view key, const std::string& value);
+  // Precedes each write of an inode. `stored` is its present value, with id 0 if it is absent.
+  void PrepareInodeWrite(ProjectId project, const Inode& stored);
+  // Makes the entry `key` absent in `snapshot`, which was just added.
+  void HideEntry(SnapshotId snapshot, std::string_view key);
 
-  // These two read a retained snapshot.
+  // These three read a retained snapshot. The first omits orphans.
+  std::optional<Inode> FindInode(SnapshotId snapshot, InodeId id);
+  // The other two take the keys of entries and extent pages.
   std::optional<std::string> FindRow(SnapshotNumber number, std::string_view key);
   // Reads a non-empty prefix of [begin, end), with work in proportion to `max_count`.
   SnapshotRange ReadRange(SnapshotNumber number, std::string_view begin, std::string_view end,

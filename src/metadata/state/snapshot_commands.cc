@@ -12,20 +12,17 @@ Status MakeCutConflict(const CutState& cut, SnapshotNumber number) {
           cut.number.value};
 }
 
-// An incomplete entry becomes visible when a watermark advances, which changes none of its rows. So
-// the snapshot gets the rows that the removal of the entry would leave.
+// An incomplete entry becomes visible when a watermark advances, which does not change its row. Its
+// inode is owned, by a journal that has `incomplete_files`.
 void HideIncompleteEntries(Tables& tables, SnapshotId snapshot) {
   for (const auto& [journal_id, journal] : tables.ListHostJournals()) {
     if (journal.incomplete_files.empty()) continue;
     for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal_id))) {
-      std::optional<Inode> inode = tables.FindInode(id);
-      if (!inode || inode->IsDirectory() || inode->attributes.link_count == 0) continue;
+      const std::shared_ptr<const Inode> inode = tables.ShareInode(id);
       const std::optional<StoredEntry> entry = tables.FindEntry(inode->parent, inode->name);
       if (!entry || entry->inode != id || !FindAwaitedJournal(tables, *entry)) continue;
-      tables.versions().OverrideRow(
-          snapshot, MakeKey(kEntryTag, inode->parent, GetEntryCookie(inode->name)), "");
-      --inode->attributes.link_count;
-      tables.versions().OverrideRow(snapshot, MakeKey(kInodeTag, id), EncodeToString(*inode));
+      tables.versions().HideEntry(snapshot,
+                                  MakeKey(kEntryTag, inode->parent, GetEntryCookie(inode->name)));
     }
   }
 }
@@ -52,7 +49,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command) {
   }
   versions.SetCut({cut.number, CutPhase::kHolding, cut.is_violated});
   for (const ProjectId project : command.projects) {
-    versions.AddSnapshot({project, cut.number});
+    versions.AddSnapshot({project, cut.number}, state.tables.GetVersion());
     if (project == kRootProject) HideIncompleteEntries(state.tables, {project, cut.number});
   }
   return EmptyReply{};

@@ -145,9 +145,11 @@ std::optional<Inode> Tables::FindInode(InodeId id) {
 void Tables::PutInode(Inode inode) {
   inode.version = GetVersion();
   if (!inode.owner.journal) inode.ExposeUnfinishedAppend(GetVersion());
-  UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
+  const std::shared_ptr<const Inode> stored = ShareInode(inode.id);
+  UpdateIndexes(inode.id, *stored, inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
-  Put(MakeKey(kInodeTag, inode.id), inode);
+  versions_.PrepareInodeWrite(kRootProject, *stored);
+  store_.Put(MakeKey(kInodeTag, inode.id), EncodeToString(inode));
   max_inode_ = std::max(max_inode_, inode.id);
   CacheInode(std::make_shared<const Inode>(std::move(inode)));
 }
@@ -155,7 +157,8 @@ void Tables::PutInode(Inode inode) {
 void Tables::DeleteInode(const Inode& inode) {
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   UpdateIndexes(inode.id, inode, Inode{});
-  Delete(MakeKey(kInodeTag, inode.id));
+  versions_.PrepareInodeWrite(kRootProject, *ShareInode(inode.id));
+  store_.Delete(MakeKey(kInodeTag, inode.id));
   UncacheInode(inode.id);
 }
 

@@ -32,6 +32,11 @@ class RowVersionsTest : public ShardStateTest {
   RowMap ReadLiveRows() {
     RowMap rows;
     for (const auto& [key, value] : store_.values()) {
+      if (key.front() == kInodeTag) {
+        const Inode inode = *Decode<Inode>(value);
+        known_inodes_.insert(inode.id);
+        if (inode.attributes.link_count == 0) continue;
+      }
       if (IsVersionedKey(key)) rows[key] = value;
     }
     return rows;
@@ -39,7 +44,12 @@ class RowVersionsTest : public ShardStateTest {
 
   RowMap ReadSnapshotRows(SnapshotId snapshot, size_t batch_count = 1000) {
     RowMap rows;
-    for (const char tag : {kEntryTag, kInodeTag, kExtentTag}) {
+    ReadLiveRows();
+    for (const InodeId id : known_inodes_) {
+      if (const auto inode = versions_.FindInode(snapshot, id))
+        rows[MakeKey(kInodeTag, id)] = EncodeToString(*inode);
+    }
+    for (const char tag : {kEntryTag, kExtentTag}) {
       const std::string end = GetPrefixEnd(MakeKey(tag));
       for (std::string begin = MakeKey(tag); begin != end;) {
         SnapshotRange range = versions_.ReadRange(snapshot.number, begin, end, batch_count);
@@ -76,6 +86,7 @@ class RowVersionsTest : public ShardStateTest {
 
   RowVersions& versions_ = tables_.versions();
   uint64_t last_number_ = 0;
+  std::set<InodeId> known_inodes_;  // All that ReadLiveRows has seen.
 };
 
 TEST_F(RowVersionsTest, ShardWithoutSnapshotsWritesNoSnapshotRow) {
@@ -111,6 +122,19 @@ TEST_F(RowVersionsTest, TemporaryFilesLeaveNoVersion) {
     if (later) DeleteSnapshot(*later);
     EXPECT_EQ(CountRows(kVersionTag), 1) << "only the root has changed";
   }
+}
+
+TEST_F(RowVersionsTest, NewFileCostsOneVersionAndAnOrphansInodeNone) {
+  const InodeId orphan = CreateInode("orphan");
+  TakeValue(Apply(MakeCommit(MakeWrite(orphan, 0, 1, 10, 0))));
+  TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, "orphan"}));
+  TakeSnapshot();
+  ReleaseInode(orphan);
+  TakeValue(Apply(ReapCommand{{{orphan, {}}}}));
+  EXPECT_EQ(GetReferenceCounts(), ReferenceCounts());
+  for (int index = 0; index < 10; ++index)
+    TakeValue(Apply(MakeCommit(MakeWrite(CreateInode(std::to_string(index)), 0, 1, 10, 0))));
+  EXPECT_EQ(CountRows(kVersionTag), 11) << "the root and its new entries";
 }
 
 TEST_F(RowVersionsTest, DeletionDoesBoundedWorkAndSkipsItsTombstones) {
@@ -195,15 +219,15 @@ TEST_F(RowVersionsTest, IncompleteEntryStaysAbsentAfterItsRecordCommits) {
   const std::string key = MakeKey(kEntryTag, kRootInode, GetEntryCookie("final"));
   EXPECT_FALSE(versions_.FindRow(incomplete.number, key));
   EXPECT_TRUE(versions_.FindRow(complete.number, key));
-  const auto inode = versions_.FindRow(incomplete.number, MakeKey(kInodeTag, file)).value_or("");
-  EXPECT_EQ(Decode<Inode>(inode)->attributes.link_count, 0);
   EXPECT_EQ(GetReferenceCounts(), RecountReferences());
 }
 
 TEST_F(RowVersionsTest, MalformedVersionIsRefused) {
   const std::string inode_key = MakeKey(kInodeTag, InodeId{1});
   const SnapshotNumber number{1};
-  EXPECT_TRUE(NormalizeRow(MakeKey(kVersionTag, inode_key, number), "").ok());
+  const std::string entry_key = MakeKey(kEntryTag, InodeId{1}, uint64_t{3});
+  EXPECT_TRUE(NormalizeRow(MakeKey(kVersionTag, entry_key, number), "").ok());
+  EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, inode_key, number), "").ok());
   EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, inode_key, number), "\xff").ok());
   EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, inode_key), "").ok());
   EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, kJournalTag, InodeId{1}, number), "").ok());
@@ -267,6 +291,7 @@ TEST_P(RandomVersionsTest, SnapshotsKeepTheirRowsAndReferences) {
     for (const auto& [snapshot, rows] : expected_rows_) {
       ASSERT_TRUE(ReadSnapshotRows(snapshot, random_.PickValue({1, 3, 1000})) == rows) << step;
       for (const auto& [key, value] : ReadLiveRows()) {
+        if (key.front() == kInodeTag) continue;
         const auto expected = rows.contains(key) ? std::optional(rows.at(key)) : std::nullopt;
         ASSERT_EQ(versions_.FindRow(snapshot.number, key), expected) << step;
       }
