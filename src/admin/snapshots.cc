@@ -89,6 +89,7 @@ std::string FormatSnapshotSchedule(const SnapshotSchedule& schedule) {
 
 std::vector<std::string> ListLackingHostNames(const SnapshotInfo& snapshot) {
   std::vector<std::string> names;
+  names.reserve(snapshot.lacking_hosts.size());
   for (const LackingHost& host : snapshot.lacking_hosts) names.push_back(EscapeName(host.name));
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return names;

@@ -103,6 +103,10 @@ Task<Status> PrintFileReport(ShardRouter& router, const InfoArguments& arguments
   const Result<FileReport> report =
       co_await CollectFileReport(router, path, arguments.offset.value_or(0),
                                  arguments.max_extent_count, GetTime() + kCommandTimeout);
+  if (report.status().ToErrno() == ENOENT && path.starts_with("/.snapshots/")) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{}: `info` shows only live files",
+                        EscapeName(path));
+  }
   HIVEFS_CO_TRY(report.status().WithContext(EscapeName(path)));
   fmt::print("{}", arguments.use_json ? FormatJson(ConvertReportToJson(path, *report))
                                       : FormatReport(path, *report));

@@ -137,6 +137,8 @@ Task<> SnapshotDriver::CommitChange(SnapshotCatalogCommand command) {
 
 Task<Result<SnapshotInfo>> SnapshotDriver::CreateSnapshot(SnapshotInfo snapshot, bool is_strict) {
   const Semaphore::Permit permit = co_await cut_mutex_.Acquire();
+  // A running removal has freed its name, but may not have recorded the time of its reuse yet.
+  std::optional change_permit = co_await change_mutex_.Acquire();
   const auto others = catalog_.ListCompleteSnapshots(snapshot.id.project);
   for (const SnapshotInfo* other : others) {
     if (other->name != snapshot.name) continue;
@@ -153,6 +155,7 @@ Task<Result<SnapshotInfo>> SnapshotDriver::CreateSnapshot(SnapshotInfo snapshot,
   TimePoint reuse_time = catalog_.last_number() ? start_time_ + kNameReuseDelay : TimePoint{};
   if (const auto freed = name_reuse_times_.find(snapshot.name); freed != name_reuse_times_.end())
     reuse_time = std::max(reuse_time, freed->second);
+  change_permit.reset();
   co_await SleepUntil(reuse_time);
 
   Status status;

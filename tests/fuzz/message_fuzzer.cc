@@ -16,6 +16,9 @@
 #include "protocol/metadata_admin.h"
 #include "protocol/references.h"
 #include "protocol/shard_map.h"
+#include "protocol/snapshot_catalog.h"
+#include "protocol/snapshot_cut.h"
+#include "protocol/snapshot_reads.h"
 #include "raft/durable_state.h"
 #include "raft/replica_comparer.h"
 #include "raft/rpc.h"
@@ -59,7 +62,10 @@ constexpr auto kChecks = MakeChecks<
     SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
     metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
     RaftHistoryRequest, RaftMarkVerifiedRequest, AnnounceStopRequest, InspectEntriesRequest,
-    ListOtherMountsRequest, DropRetainedFilesRequest>();
+    ListOtherMountsRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
+    HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest,
+    BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
+    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest>();
 
 }  // namespace
 

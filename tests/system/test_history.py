@@ -1,11 +1,15 @@
 """The promises hold for applications on real mounts, under load and faults (docs/testing.md)."""
 
+import random
 import time
 
 import pytest
 
 from history.audit import Audit
+from history.checks.report import History, Report
+from history.records import load_history
 from history.schedule import Schedule
+from history.snapshots import check_snapshots, take_snapshots
 
 pytestmark = pytest.mark.sanitized
 
@@ -68,6 +72,33 @@ def run_all_faults(audit, schedule, seconds):
 
 def test_promises_hold_under_all_faults(start_audit, pytestconfig):
     run_all_faults(*start_audit(), pytestconfig.getoption("fault_seconds"))
+
+
+def test_snapshots_match_the_history_under_faults(start_audit, pytestconfig, tmp_path):
+    audit, schedule = start_audit()
+    cluster = audit.cluster
+    with take_snapshots(cluster, random.Random(audit.random.random())) as snapshots:
+        while len(snapshots) < 3 or (
+            audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds")
+        ):
+            schedule.run_node_faults(2)
+            schedule.cut_host_power()
+    cluster.collect_garbage()
+    for snapshot in snapshots:
+        snapshot.read_files(cluster.get_mount(0))
+    assert cluster.query_admin("fsck", check=False)["snapshot_errors"] == 0
+    # A command that a fault has interrupted may have left a snapshot too.
+    listed = cluster.query_admin("snapshot", "list")["snapshots"]
+    names = [item["name"] for item in listed if item["state"] == "complete"]
+    cluster.run_admin("snapshot", "remove", *names)
+    assert_promises_hold(audit)
+
+    report = Report()
+    check_snapshots(History(load_history(tmp_path / "history"), 0), snapshots, report)
+    print("snapshots:", [(len(each.frames), sorted(each.lacking_hosts)) for each in snapshots])
+    if report.violations:
+        pytest.fail(report.format_violations(), pytrace=False)
+    assert any(snapshot.frames for snapshot in snapshots)
 
 
 def test_promises_hold_under_journal_faults(start_audit, pytestconfig):

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import shutil
+import signal
 import stat
 import subprocess
 
@@ -248,3 +249,24 @@ def test_silent_owner_is_named_and_fails_a_strict_snapshot(cluster, mounts):
     cluster.assert_consistent()
     (snapshot,) = list_snapshots(cluster)
     assert [host["name"] for host in snapshot["lacking_hosts"]] == ["host-0"]
+
+
+def test_program_runs_from_a_snapshot_and_a_blocked_reader_can_be_killed(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1)
+    shutil.copy("/bin/sleep", cluster.get_mount(0))
+    write_file(cluster.get_mount(0) / "unread", generate_bytes(MIB))
+    cluster.run_admin("snapshot", "create", "tools")
+    (cluster.get_mount(0) / "sleep").unlink()
+    run_command(cluster.get_mount(1) / ".snapshots/tools/sleep", 0)
+    directory = os.open(cluster.get_mount(1) / ".snapshots/tools", os.O_PATH)
+    try:
+        cluster.kill("node-0")
+        # The path needs no request to the live root.
+        path = f"/proc/{os.getpid()}/fd/{directory}/unread"
+        command = ("timeout", "--signal=KILL", 1, "cat", path)
+        assert run_command(*command, check=False, timeout=20).returncode == -signal.SIGKILL
+        cluster.start("node-0")
+        assert run_command("cmp", path, cluster.get_mount(0) / "unread").stdout == ""
+    finally:
+        os.close(directory)
+    cluster.down()

@@ -46,6 +46,7 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotReader::ReadDirectory(Snapshot
                                                                         InodeId directory,
                                                                         uint64_t cookie,
                                                                         size_t max_count) {
+  if (last_cookies_.Find({snapshot, directory}) == cookie) co_return std::vector<DirectoryEntry>();
   const ReadSnapshotDirectoryRequest request{
       snapshot, directory, cookie,
       static_cast<uint32_t>(std::min<size_t>(max_count, kMaxReplyEntryCount))};
@@ -55,6 +56,8 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotReader::ReadDirectory(Snapshot
     entries_.Insert({snapshot, directory, entry.name}, entry.inode);
     if (entry.view) CacheInode(snapshot, entry.view->inode);
   }
+  if (reply.is_end && !reply.entries.empty())
+    last_cookies_.Insert({snapshot, directory}, reply.entries.back().cookie);
   co_return std::move(reply.entries);
 }
 

@@ -71,6 +71,7 @@ class SnapshotReader {
   const ContentFactory open_content_;
   RecentCache<std::pair<SnapshotId, InodeId>, InodePointer> inodes_;
   RecentCache<std::tuple<SnapshotId, InodeId, std::string>, InodeId> entries_;
+  RecentCache<std::pair<SnapshotId, InodeId>, uint64_t> last_cookies_;  // Of each directory.
 };
 
 }  // namespace hivefs

@@ -22,7 +22,8 @@ Task<Status> HandleSnapshotOpen(FuseRequest& request, FuseFile file) {
 
 Task<Status> HandleSnapshotRelease(FuseRequest& request, FuseFile /*file*/) {
   SnapshotNodeTable::Node* node = request.context().snapshot_nodes.FindNode(request.node());
-  if (node != nullptr && node->open_count > 0 && --node->open_count == 0) node->content.reset();
+  if (node == nullptr || node->open_count == 0) co_return Status();
+  if (--node->open_count == 0) node->content.reset();
   co_return Status();
 }
 

@@ -7,6 +7,7 @@
 #include "audit/pool_audit.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/simulation_test.h"
+#include "unit/pool/snapshot_fixture.h"
 
 namespace hivefs {
 namespace {
@@ -185,6 +186,91 @@ TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
   ExpectCleanAudit();
 }
 
+class SnapshotLossTest : public DataLossTest {
+ protected:
+  SnapshotLossTest() {
+    StartCluster({.node_count = 9, .metadata_shard_count = 6, .chunk_shard_count = 4});
+    // The restore of this shard's nodes leaves a majority of the control group, and vice versa.
+    shard_ = *std::ranges::min_element(map_.metadata_shards, {}, [&](const ShardInfo& shard) {
+      return std::ranges::count_if(shard.nodes,
+                                   std::bind_front(&ShardInfo::HasReplicaOn, &map_.control_shard));
+    });
+    RunOnNewHost([&](SimulatedMount& mount) -> Task<Status> {
+      for (int index = 0; !file_ || map_.GetMetadataShard(file_).id != shard_.id; ++index) {
+        HIVEFS_CO_TRY(co_await mount.MakeDirectory(fmt::format("/{}", index)));
+        path_ = fmt::format("/{}/file", index);
+        HIVEFS_CO_TRY(co_await mount.WriteFile(path_, ""));
+        file_ = HIVEFS_CO_TRY(co_await mount.ResolvePath(path_)).inode;
+      }
+      co_return co_await mount.WriteFile(path_, old_content_);
+    });
+  }
+
+  SnapshotId TakeSnapshot() { return Await(RequestSnapshot(cluster_->router(), "snapshot"))->id; }
+
+  Result<std::string> ReadFromSnapshot(SnapshotId snapshot) {
+    Result<std::string> content = std::string();
+    RunOnNewHost([&](SimulatedMount& mount) -> Task<Status> {
+      content = co_await ReadSnapshotInode(mount, snapshot, file_);
+      co_return Status();
+    });
+    return content;
+  }
+
+  void RestoreAndRecount(const ShardInfo& shard, const DiskImages& backups) {
+    RunEpoch();
+    RestoreFirstDisks(backups);
+    AcceptDataLoss(shard.nodes.front());
+    simulator_.RunFor(10s);
+    ASSERT_OK(CollectGarbage());
+  }
+
+  // Expects one snapshot in `state` that fsck reports, and that a removal ends that.
+  void ExpectRemovableSnapshot(SnapshotId snapshot, std::string_view state) {
+    ShardRouter& router = cluster_->router();
+    const SnapshotSurvey survey = *Await(SurveySnapshots(router, kRootProject, std::nullopt));
+    ASSERT_EQ(survey.snapshots.size(), 1);
+    EXPECT_EQ(survey.snapshots.front().GetStateName(), state);
+    EXPECT_EQ(Await(AuditPool(router, false, [](const auto&) {}))->snapshots.problems.size(), 1);
+    ASSERT_OK(Await(router.Call(kControlShard, RemoveSnapshotRequest{snapshot})));
+    ASSERT_OK(CollectGarbage());
+    EXPECT_THAT(Await(SurveySnapshots(router, kRootProject, std::nullopt))->snapshots,
+                testing::IsEmpty());
+    ExpectCleanAudit();
+  }
+
+  ShardInfo shard_;
+  std::string path_;
+  InodeId file_;
+};
+
+TEST_P(SnapshotLossTest, RecountKeepsTheChunksThatOnlyASnapshotUses) {
+  const SnapshotId snapshot = TakeSnapshot();
+  RunOnNewHost([&](SimulatedMount& mount) { return mount.Remove(path_); });
+  ASSERT_OK(CollectGarbage());
+  RestoreAndRecount(shard_, CopyDisks(shard_.nodes));
+  ExpectCleanAudit();
+  EXPECT_TRUE(*ReadFromSnapshot(snapshot) == old_content_);
+}
+
+TEST_P(SnapshotLossTest, ShardThatHasLostTheCutGivesEioAndNoLiveRows) {
+  const DiskImages backups = CopyDisks(shard_.nodes);
+  const SnapshotId snapshot = TakeSnapshot();
+  RestoreAndRecount(shard_, backups);
+  EXPECT_EQ(ReadFromSnapshot(snapshot).status().ToErrno(), EIO);
+  ExpectRemovableSnapshot(snapshot, "damaged");
+}
+
+TEST_P(SnapshotLossTest, SnapshotThatTheControlGroupHasLostIsListedAndNotDeleted) {
+  const DiskImages backups = CopyDisks(map_.control_shard.nodes);
+  const SnapshotId snapshot = TakeSnapshot();
+  RunOnNewHost([&](SimulatedMount& mount) { return mount.Remove(path_); });
+  RestoreAndRecount(map_.control_shard, backups);
+  EXPECT_TRUE(*ReadFromSnapshot(snapshot) == old_content_);
+  ExpectRemovableSnapshot(snapshot, "unknown");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotLossTest, testing::Range<uint64_t>(0, 1));
 INSTANTIATE_TEST_SUITE_P(Seeds, DataLossTest, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
