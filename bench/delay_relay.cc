@@ -99,6 +99,7 @@ int RunRelay(int argument_count, char** arguments) {
     prctl(PR_SET_TIMERSLACK, 1);
     const auto delay = std::chrono::duration_cast<Duration>(round_trip_ms * 500us);
     std::vector<std::jthread> acceptors;
+    acceptors.reserve(addresses.size());
     for (size_t index = 0; index < addresses.size(); ++index) {
       acceptors.emplace_back([&, index] {
         while (true) {
