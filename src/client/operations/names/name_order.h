@@ -4,6 +4,7 @@
 
 #include "async/task_scope.h"
 #include "client/push/record_pipeline.h"
+#include "client/push/shard_pipeline.h"
 
 namespace hivefs {
 
