@@ -3,8 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <atomic>
-
 #include "async/wait.h"
 #include "base/mutex.h"
 #include "rpc/shard_map_cache.h"
@@ -39,7 +37,19 @@ class CachingShardRouter final : public ShardRouter {
     return map_cache_.WaitForMapAfter(version);
   }
   void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
-  TimePoint GetLastRetryTime() const override { return last_retry_time_; }
+
+  TimePoint GetLastRetryTime(ShardId shard) override {
+    const auto map = GetShardMap();
+    const ShardInfo* info = map->FindShard(shard);
+    const MutexLock lock(mutex_);
+    if (info == nullptr) return last_retry_time_;
+    TimePoint retry_time = routes_[shard].retry_time;
+    for (const NodeId node : info->nodes) {
+      if (const auto failure = failure_times_.find(node); failure != failure_times_.end())
+        retry_time = std::max(retry_time, std::min(failure->second, last_retry_time_));
+    }
+    return retry_time;
+  }
 
   TimePoint GetElectedLeaderReplyTime(ShardId shard) override {
     const MutexLock lock(mutex_);
@@ -65,6 +75,7 @@ class CachingShardRouter final : public ShardRouter {
     // The last node that answered a call after another had failed, and the number of such calls.
     std::pair<NodeId, uint64_t> found_leader;
     TimePoint elected_leader_reply_time = TimePoint::min();
+    TimePoint retry_time = TimePoint::min();
   };
   struct Target {
     NodeId node;
@@ -109,7 +120,7 @@ class CachingShardRouter final : public ShardRouter {
       }
       if (failure_count == 0) first_failure_time = GetTime();
       if (failure_count < kImmediateRetryCount || is_redirected) continue;
-      last_retry_time_ = GetTime();
+      RecordRetry(shard);
       map_cache_.RequestRefresh();
       co_await SleepFor(ComputeRetryDelay(GetTime() - first_failure_time));
     }
@@ -142,6 +153,11 @@ class CachingShardRouter final : public ShardRouter {
       outcome.SetValue(MakeError(ErrorCode::kOutcomeUnknown, "node {} is slow", node));
     });
     co_return co_await outcome.GetFuture();
+  }
+
+  void RecordRetry(ShardId shard) {
+    const MutexLock lock(mutex_);
+    last_retry_time_ = routes_[shard].retry_time = GetTime();
   }
 
   void RecordFoundLeader(ShardId shard, NodeId node) {
@@ -217,8 +233,8 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   RpcEndpoint& endpoint_;
-  std::atomic<TimePoint> last_retry_time_ = TimePoint::min();
   Mutex mutex_;
+  TimePoint last_retry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   absl::flat_hash_map<ShardId, Route> routes_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<NodeId, TimePoint> failure_times_ ABSL_GUARDED_BY(mutex_);
   ShardMapCache map_cache_;

@@ -31,8 +31,9 @@ class ShardRouter {
   virtual Future<Unit> WaitForMapAfter(uint64_t version) = 0;
   // For a host: keeps a control connection to every node of this and later maps.
   virtual void KeepNodesConnected() = 0;
-  // When a call was last repeated because it had not reached a leader.
-  virtual TimePoint GetLastRetryTime() const = 0;
+  // When a call was last repeated because it had not reached a leader. Unless `shard` is 0, the
+  // calls of other shards count only up to the last failure of one of its nodes.
+  virtual TimePoint GetLastRetryTime(ShardId shard) = 0;
   // When a node last answered that it is the elected leader of `shard`, but does not serve yet.
   virtual TimePoint GetElectedLeaderReplyTime(ShardId shard) = 0;
 

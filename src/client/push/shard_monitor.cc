@@ -21,7 +21,10 @@ constexpr Duration kMaxRetryAge = 10s;
 
 template <typename Request>
 Task<> ShardMonitor::RunProbe(ShardId shard) {
-  if (router_.GetLastRetryTime() + kMaxRetryAge < GetTime()) co_return;
+  // A slow batch has called each of its chunk shards. One shard's election must not make all hosts
+  // probe the others too, because a probe costs a read barrier.
+  const ShardId retried_shard = std::is_same_v<Request, LookupChunksRequest> ? shard : ShardId{};
+  if (router_.GetLastRetryTime(retried_shard) + kMaxRetryAge < GetTime()) co_return;
   if (!probed_shards_.insert(shard).second) co_return;
   TaskScope verdict;
   verdict.Spawn([&]() -> Task<> {

@@ -33,7 +33,7 @@ class RouterBeforeSplit final : public ShardRouter {
     return router_.WaitForMapAfter(version);
   }
   void KeepNodesConnected() override {}
-  TimePoint GetLastRetryTime() const override { return router_.GetLastRetryTime(); }
+  TimePoint GetLastRetryTime(ShardId shard) override { return router_.GetLastRetryTime(shard); }
   TimePoint GetElectedLeaderReplyTime(ShardId shard) override {
     return router_.GetElectedLeaderReplyTime(shard);
   }

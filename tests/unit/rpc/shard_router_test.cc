@@ -102,6 +102,23 @@ TEST_F(ShardRouterTest, FollowsARedirectAndRemembersTheLeader) {
   EXPECT_EQ(request_count_, 3);
 }
 
+TEST_F(ShardRouterTest, AnElectionCountsAsARetryOnlyOfItsShard) {
+  map_.chunk_shards = {{.id = {2}, .nodes = {{1}, {2}, {3}}}, {.id = {3}, .nodes = {{1}}}};
+  router_ = ShardRouter::Create(*endpoint_, map_);
+  const TimePoint start_time = GetTime();
+  leader_ = {};
+  EXPECT_FALSE(Await(router_->Call(kControlShard, GetLeaderRequest{}, GetTime() + 1s)).ok());
+  EXPECT_GT(router_->GetLastRetryTime(ShardId{}), start_time);
+  EXPECT_GT(router_->GetLastRetryTime(kControlShard), start_time);
+  EXPECT_LT(router_->GetLastRetryTime(ShardId{2}), start_time);
+
+  // A node's failure concerns each of its shards.
+  nodes_[2]->Kill();
+  EXPECT_FALSE(Await(router_->Call(kControlShard, GetLeaderRequest{}, GetTime() + 3s)).ok());
+  EXPECT_GT(router_->GetLastRetryTime(ShardId{2}), start_time);
+  EXPECT_LT(router_->GetLastRetryTime(ShardId{3}), start_time);
+}
+
 TEST_F(ShardRouterTest, ReachesTheSuccessorOfAPausedLeaderPromptly) {
   for (uint32_t round = 0; round < 30; ++round) {
     ASSERT_OK(CallLeader());
