@@ -58,7 +58,8 @@ Task<> StoreBatch(ChunkUploader& uploader, const ChunkBatch& batch) {
     for (const size_t index : indexes) buffers.push_back(batch.buffers[index]);
     co_return buffers;
   };
-  TakeValue(co_await uploader.StoreChunks({batch.descriptors, kNoDeadline, load_chunks}));
+  TakeValue(
+      co_await uploader.StoreChunks({.chunks = batch.descriptors, .load_chunks = load_chunks}));
 }
 
 Task<> ReadBatch(ChunkFetcher& fetcher, const ChunkBatch& batch) {
