@@ -30,7 +30,6 @@ from local_cluster import (
 )
 
 FILES_PER_DIRECTORY = 1000
-HOST_COUNT = 4
 
 
 def run_snapshot_command(cluster: LocalCluster, *arguments: object) -> None:
@@ -73,12 +72,13 @@ def time_syncs(path: Path, stop: threading.Event) -> list[tuple[float, float]]:
 def measure_creation(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     load_files(cluster, "write", "idle", arguments.idle_files, 0)
     *writer_mounts, sync_mount = cluster.list_mounts()
-    flags = ("--size=1024GiB", "--duplicates=99", f"--max-seconds={arguments.seconds}")
+    flags = ["--size=1024GiB", f"--duplicates={arguments.duplicates}"]
+    flags += [f"--max-seconds={arguments.seconds}", f"--streams={min(len(writer_mounts), 16)}"]
     stop = threading.Event()
     cuts: list[tuple[float, float]] = []
     exact_count = 0
     with ThreadPoolExecutor() as executor:
-        load = executor.submit(run_mount_benchmark, writer_mounts, *flags, *arguments.load_flags)
+        load = executor.submit(run_mount_benchmark, writer_mounts, *flags)
         syncs = executor.submit(time_syncs, sync_mount / "synced", stop)
         try:
             deadline = time.monotonic() + arguments.seconds
@@ -199,20 +199,20 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
-    parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=8, help="duration of the create row")
+    parser.add_argument("--seconds", type=int, default=5, help="duration of the create row")
     parser.add_argument("--idle-files", type=int, default=1000, help="in the create row's pool")
-    parser.add_argument("--load-flags", nargs="*", default=[], help="for the create row's writers")
+    parser.add_argument("--duplicates", type=int, default=80, help="percent, in the create row")
     parser.add_argument("--files", type=int, default=40000, help="in the cost and delete rows")
     parser.add_argument("--size", default="1GiB", help="bytes per stream in the cost rows")
     parser.add_argument("--tree", type=Path, default=Path("/usr/include"), help="small files")
     parser.add_argument("--large-mebibytes", type=int, default=512)
+    parser.add_argument("cluster_flags", nargs="*", help="of `cluster up`, after --")
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    flags = (f"--nodes={arguments.nodes}", f"--hosts={HOST_COUNT}", "--journal-size=256MiB")
+    flags = arguments.cluster_flags or ["--hosts=4", "--journal-size=256MiB"]
     for row in arguments.rows:
         with start_cluster(arguments.directory, *flags) as cluster:
             print(json.dumps({"row": row} | ROWS[row](cluster, arguments)), flush=True)

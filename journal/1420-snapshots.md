@@ -37,7 +37,9 @@ only counts and shares of a profile are reliable.
 | Row | Result |
 |---|---|
 | Creation beside three writers at 2.9 GB/s with 99% duplicates, with 1,000 files | 19 of 19 exact at the first attempt; median 125 ms, at most 172 ms, with the command's start. `fsync` p99 on a fourth host: 26 ms meanwhile, 2 ms otherwise. |
-| The same with 1.5 million files | 18 of 18; median 152 ms, at most 237 ms; `fsync` p99 41 ms. Ten million files and a pool of production size are not measured. |
+| The same with 1.5 million files | 18 of 18; median 152 ms, at most 237 ms; `fsync` p99 41 ms. Ten million files and separate machines are not measured. |
+| With 80% duplicates at 1.8 GB/s, and with none at 0.7 GB/s | 10 of 10 and 9 of 9; at most 302 and 480 ms; `fsync` p99 56 and 127 ms |
+| With 6 nodes, 192 metadata shards and 40 hosts on the same 4 cores, 16 of them writing 1.5 GB/s | 20 of 20; median 1.1 s, at most 1.8 s; `fsync` p99 193 ms |
 | Bulk writes beside 100 snapshots | Saving versions is 0.6% of the nodes' samples. Three alternating pairs gave 1.49 to 1.88 GB/s without and 1.47 to 1.55 with. |
 | `cp -a` of 9,640 headers through a mount, beside 100 snapshots | Saving versions is 6.6% of the nodes' samples, without the store's later writes. The rate was 1,280 to 2,090 files/s without and 1,520 to 1,760 with. |
 | Deletion of 60,000 versions | 49,000 a second into an older snapshot, and 83,000 if there is none: 24 and 13 µs for each row and replica. Point reads were 42% of the first. All 3 replicas shared the 4 cores. |
@@ -48,3 +50,4 @@ only counts and shares of a profile are reliable.
 
 With the wait of write-through removed, the simulator's fourth seed reported a snapshot that had a rename but not the preceding, closed overwrite.
 `cp` of coreutils 9.1 reads a file with holes instead of calling `copy_file_range`, so the first test of "no data is read" failed by that file's 100 KiB.
+The first test of failovers passed without one repeated cut: its only job stopped at the shard without a leader, so nothing changed on the others. It now has independent writers.

@@ -217,6 +217,12 @@ class SnapshotLossTest : public DataLossTest {
     return content;
   }
 
+  void ExpectOldContent(SnapshotId snapshot) {
+    const Result<std::string> content = ReadFromSnapshot(snapshot);
+    ASSERT_OK(content);
+    EXPECT_TRUE(*content == old_content_);
+  }
+
   void RestoreAndRecount(const ShardInfo& shard, const DiskImages& backups) {
     RunEpoch();
     RestoreFirstDisks(backups);
@@ -250,7 +256,7 @@ TEST_P(SnapshotLossTest, RecountKeepsTheChunksThatOnlyASnapshotUses) {
   ASSERT_OK(CollectGarbage());
   RestoreAndRecount(shard_, CopyDisks(shard_.nodes));
   ExpectCleanAudit();
-  EXPECT_TRUE(*ReadFromSnapshot(snapshot) == old_content_);
+  ExpectOldContent(snapshot);
 }
 
 TEST_P(SnapshotLossTest, ShardThatHasLostTheCutGivesEioAndNoLiveRows) {
@@ -266,7 +272,7 @@ TEST_P(SnapshotLossTest, SnapshotThatTheControlGroupHasLostIsListedAndNotDeleted
   const SnapshotId snapshot = TakeSnapshot();
   RunOnNewHost([&](SimulatedMount& mount) { return mount.Remove(path_); });
   RestoreAndRecount(map_.control_shard, backups);
-  EXPECT_TRUE(*ReadFromSnapshot(snapshot) == old_content_);
+  ExpectOldContent(snapshot);
   ExpectRemovableSnapshot(snapshot, "unknown");
 }
 

@@ -308,18 +308,36 @@ class SnapshotFailoverTest : public SnapshotPoolTest, public testing::WithParamI
     co_return Status();
   }
 
+  // The job stops at a shard without a leader. These writers violate the cut on the other shards.
+  void StartOtherWriters() {
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      const auto write_files = [this, index](SimulatedMount& mount) -> Task<Status> {
+        for (int count = 0; !is_stopping_; ++count) {
+          HIVEFS_CO_TRY(co_await mount.WriteFile(fmt::format("/{}/other-{}", index, count), ""));
+          co_await SleepFor(20ms);
+        }
+        co_return Status();
+      };
+      writers_.Spawn([this, write_files]() -> Task<> {
+        EXPECT_OK(co_await GetHost(1).RunApplication(write_files));
+      });
+    }
+  }
+
   void InjectFault() {
     const ShardInfo& shard =
         GetParam() % 3 == 0 ? map_.control_shard : random_.PickElement(map_.metadata_shards);
     SimulatedNode& node = GetPreferredLeader(shard);
     if (GetParam() % 3 == 2) return simulator_.fabric().ResetConnections(node.name());
     node.process().CutPower();
+    simulator_.RunFor(random_.PickValue<Duration>({0s, 1s}));
     node.Start();
   }
 
   static constexpr int kDirectoryCount = 4;
   int step_count_ = 0;
   bool is_stopping_ = false;
+  TaskScope writers_;
 };
 
 TEST_P(SnapshotFailoverTest, CompletedSnapshotIsOneInstantAndFailedCutsLeaveNothing) {
@@ -333,6 +351,7 @@ TEST_P(SnapshotFailoverTest, CompletedSnapshotIsOneInstantAndFailedCutsLeaveNoth
   const Future<Status> job = environment_.Submit([&] {
     return GetHost().RunApplication([this](SimulatedMount& mount) { return RunJob(mount); });
   });
+  StartOtherWriters();
   const TimePoint start_time = GetTime();
   RemoveSnapshot(TakeSnapshot("timed"));
   const Duration duration = GetTime() - start_time;
@@ -346,6 +365,7 @@ TEST_P(SnapshotFailoverTest, CompletedSnapshotIsOneInstantAndFailedCutsLeaveNoth
   const SnapshotInfo snapshot = TakeValue(Await(request));
   is_stopping_ = true;
   ASSERT_OK(Await(job));
+  ASSERT_TRUE(simulator_.RunUntil([&] { return writers_.size() == 0; }, 1min));
 
   std::vector<int> marked_steps;
   for (int step = 0; step <= step_count_; ++step) {
