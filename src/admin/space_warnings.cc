@@ -19,7 +19,8 @@ void CheckDisks(const PoolStatus& status, PoolWarnings& warnings) {
       warnings.push_back(
           {"disk_failed", PoolHealth::kDegraded,
            fmt::format("{} cannot use {}", status.map.GetNodeName(node), EscapeName(directory)),
-           "Mount its disk again, or an empty one instead, and restart the node."});
+           "Mount its disk again and restart the node, or mount an empty one and run `hivefs disk "
+           "add`."});
     }
     for (const std::string& directory : chunks.unwritable_directories) {
       warnings.push_back({"disk_failed", PoolHealth::kDegraded,

@@ -106,6 +106,15 @@ class ChunkStoreImpl final : public ChunkStore {
     node_.runs.ReleaseShard(shard);
   }
 
+  void AddDisk(std::string directory, DiskSpace space) override {
+    node_.ingest_writers.AddWriter();
+    node_.background_writers.AddWriter();
+    node_.containers.AddDisk(std::move(directory), space);
+    scope_.Spawn(MonitorDisk(node_.containers.GetDiskCount() - 1));
+  }
+
+  ContainerTable& GetContainerTable() override { return node_.containers; }
+
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
@@ -216,10 +225,11 @@ class ChunkStoreImpl final : public ChunkStore {
     Status error;
     for (int failed_count = 0; failed_count < kMaxFailedCheckCount;) {
       co_await SleepFor(kMaintenanceInterval);
+      if (containers.GetDiskState(disk_index) == DiskState::kRemoved) co_return;
       const Result<DiskSpace> space =
           co_await containers.GetDisk().GetSpace(containers.GetDirectory(disk_index));
       if (space.ok()) containers.SetDiskSpace(disk_index, *space);
-      const auto is_last_disk = [&] { return containers.RankDisks(0).size() == 1; };
+      const auto is_last_disk = [&] { return containers.CountWorkingDisks() == 1; };
       error = is_last_disk()
                   ? Status()
                   : co_await ProbeDisk(containers.GetDisk(), containers.GetDirectory(disk_index));

@@ -13,6 +13,8 @@
 
 namespace hivefs {
 
+class ContainerTable;
+
 struct ChunkStoreOptions {
   NodeId node;
   std::vector<std::string>
@@ -49,6 +51,10 @@ class ChunkStore {
   virtual void ConfirmPlacement() = 0;
   // Call it after RaftHost::RemoveGroup. The shard's bytes become garbage.
   virtual void ForgetShard(ShardId shard) = 0;
+
+  // Starts to use `directory`, which has no container, as the next disk of GetContainerTable.
+  virtual void AddDisk(std::string directory, DiskSpace space) = 0;
+  virtual ContainerTable& GetContainerTable() = 0;
 
   virtual Task<ChunkNodeStatistics> GetStatistics() = 0;
 };

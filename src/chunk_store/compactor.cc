@@ -21,6 +21,8 @@ constexpr size_t kMoveWindowCount = 512;
 constexpr Duration kCompactionRetryInterval = 30s;
 // Metadata leaders remove deleted files every 5 s, and their chunks then need two GC epochs.
 constexpr Duration kMaxDeletionInterval = 10s;
+// A drain moves this much in one pass, so that new garbage does not wait for all of it.
+constexpr uint64_t kMaxDrainedBytesPerPass = 8 * kGiB;
 // A restart reads one header for each group written since the last flush.
 constexpr uint64_t kMaxUnflushedGroupCount = 32768;
 
@@ -147,12 +149,13 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
   const bool is_nearly_full = IsNearlyFull(space);
 
-  if (is_urgent || is_nearly_full) {
-    for (const ContainerSummary& container : node_.containers.ListContainers()) {
-      if (!container.is_pinned || !IsDue(container, max_live_fraction)) continue;
-      node_.ingest_writers.SealContainer(container.id);
-      node_.background_writers.SealContainer(container.id);
+  for (const ContainerSummary& container : node_.containers.ListContainers()) {
+    if (!container.is_pinned || !(is_urgent || is_nearly_full || container.must_move) ||
+        !IsDue(container, max_live_fraction)) {
+      continue;
     }
+    node_.ingest_writers.SealContainer(container.id);
+    node_.background_writers.SealContainer(container.id);
   }
   std::vector<ContainerSummary> unverified = node_.containers.ListContainers();
   std::erase_if(unverified, [&](const ContainerSummary& container) {
@@ -163,7 +166,9 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   std::erase_if(unverified_due, [&](const ContainerSummary& container) {
     return !IsDue(container, max_live_fraction);
   });
-  if (!unverified.empty()) co_await VerifyContainers(std::move(unverified), is_urgent);
+  const bool is_awaited =
+      is_urgent || std::ranges::any_of(unverified, &ContainerSummary::must_move);
+  if (!unverified.empty()) co_await VerifyContainers(std::move(unverified), is_awaited);
   std::erase_if(unverified_due, [this](const ContainerSummary& container) {
     return verifier_.IsVerified(container.id);
   });
@@ -176,6 +181,11 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   if (!is_urgent && !is_nearly_full) co_await DeferUntilNextSweep(due);
   std::ranges::sort(due, {}, [](const ContainerSummary& container) {
     return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
+  });
+  uint64_t drained_bytes = 0;
+  std::erase_if(due, [&](const ContainerSummary& container) {
+    return container.must_move &&
+           std::exchange(drained_bytes, drained_bytes + container.size) >= kMaxDrainedBytesPerPass;
   });
   has_due_containers_ = !due.empty();
   const absl::Cleanup end_pass = [this] { has_due_containers_ = false; };
@@ -227,7 +237,7 @@ bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_liv
       container.live_bytes + kMinGarbageBytes <= container.size &&
       static_cast<double>(container.live_bytes) <
           max_live_fraction * static_cast<double>(container.size - container.overhead_bytes);
-  if (container.live_bytes != 0 && !has_enough_garbage) return false;
+  if (container.live_bytes != 0 && !has_enough_garbage && !container.must_move) return false;
   const auto retry = retry_times_.find(container.id);
   return (retry == retry_times_.end() || retry->second <= GetTime() ||
           (container.live_bytes == 0 && evacuated_containers_.contains(container.id))) &&
@@ -263,7 +273,7 @@ Task<> ContainerCompactor::DeferUntilNextSweep(std::vector<ContainerSummary>& du
   std::erase_if(due, [&](const ContainerSummary& container) {
     const uint64_t due_epoch = earlier_epochs.try_emplace(container.id, swept_epoch).first->second;
     due_epochs_[container.id] = due_epoch;
-    return container.live_bytes != 0 && due_epoch == swept_epoch;
+    return container.live_bytes != 0 && !container.must_move && due_epoch == swept_epoch;
   });
 }
 

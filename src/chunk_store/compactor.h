@@ -11,8 +11,8 @@
 namespace hivefs {
 
 // Checkpoints sealed containers, moves the live records out of those that are mostly garbage, and
-// removes the empty ones. It also moves containers off a nearly full first disk. It runs on the
-// main loop.
+// removes the empty ones. It also moves containers off a draining disk and a nearly full first
+// disk. It runs on the main loop.
 class ContainerCompactor {
  public:
   // Acts on those of the hashes that are live in the container, and returns a number of bytes.

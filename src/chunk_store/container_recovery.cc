@@ -79,7 +79,7 @@ std::string MakeContainerCheckpointKey(ContainerId container) { return MakeKey('
 Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValueStore& store,
                                ChunkShardRegistry& registry, bool has_log_entries) {
   Disk& disk = table.GetDisk();
-  const std::string& directory = table.GetDirectory(disk_index);
+  const std::string directory = table.GetDirectory(disk_index);
   HIVEFS_CO_TRY(co_await disk.CreateDirectories(directory));
   const std::vector<std::string> names = HIVEFS_CO_TRY(co_await disk.ListDirectory(directory));
   const DiskSpace space = HIVEFS_CO_TRY(co_await disk.GetSpace(directory));

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <span>
 
 #include "async/wait.h"
 #include "base/checksum.h"
@@ -81,14 +80,93 @@ Result<Buffer> ExtractCopy(const Buffer& buffer, uint32_t buffer_offset,
 ContainerTable::ContainerTable(Disk& disk, const std::vector<std::string>& directories,
                                uint64_t capacity_bytes)
     : disk_(disk),
-      directories_(directories),
       capacity_bytes_(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes),
+      directories_(directories),
+      disk_states_(directories.size()),
       disk_spaces_(directories.size()),
       disk_bytes_(directories.size()) {}
 
+size_t ContainerTable::GetDiskCount() const {
+  const MutexLock lock(mutex_);
+  return directories_.size();
+}
+
+std::string ContainerTable::GetDirectory(size_t disk_index) const {
+  const MutexLock lock(mutex_);
+  return directories_[disk_index];
+}
+
+void ContainerTable::AddDisk(std::string directory, DiskSpace space) {
+  const MutexLock lock(mutex_);
+  directories_.push_back(std::move(directory));
+  disk_states_.push_back(DiskState::kActive);
+  disk_spaces_.emplace_back(space);
+  disk_bytes_.push_back(0);
+}
+
+void ContainerTable::SetDraining(size_t disk_index, bool is_draining) {
+  const MutexLock lock(mutex_);
+  if (disk_states_[disk_index] != DiskState::kRemoved)
+    disk_states_[disk_index] = is_draining ? DiskState::kDraining : DiskState::kActive;
+}
+
+bool ContainerTable::TryRemoveDisk(size_t disk_index) {
+  const MutexLock lock(mutex_);
+  const auto is_on_disk = [&](const auto& entry) { return entry.second.disk_index == disk_index; };
+  if (disk_spaces_[disk_index] && std::ranges::any_of(containers_, is_on_disk)) return false;
+  disk_states_[disk_index] = DiskState::kRemoved;
+  disk_spaces_[disk_index].reset();
+  return true;
+}
+
+DiskState ContainerTable::GetDiskState(size_t disk_index) const {
+  const MutexLock lock(mutex_);
+  return DeriveDiskState(disk_index);
+}
+
+DiskState ContainerTable::DeriveDiskState(size_t disk_index) const {
+  const DiskState state = disk_states_[disk_index];
+  return disk_spaces_[disk_index] || state == DiskState::kRemoved ? state : DiskState::kFailed;
+}
+
+std::vector<DiskReport> ContainerTable::ListDisks() const {
+  const MutexLock lock(mutex_);
+  std::vector<DiskReport> disks;
+  disks.reserve(disk_spaces_.size());
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    const DiskSpace space = disk_spaces_[index].value_or(DiskSpace{});
+    disks.push_back({.state = DeriveDiskState(index),
+                     .total_bytes = space.total_bytes,
+                     .free_bytes = space.available_bytes,
+                     .container_bytes = disk_bytes_[index]});
+  }
+  for (const auto& [id, container] : containers_) {
+    ++disks[container.disk_index].container_count;
+    disks[container.disk_index].live_bytes += container.live_bytes;
+  }
+  return disks;
+}
+
+size_t ContainerTable::CountWorkingDisks() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::count_if(disk_spaces_, &std::optional<DiskSpace>::has_value);
+}
+
+bool ContainerTable::HasActiveDisk(std::optional<size_t> excluded_index) const {
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    if (index != excluded_index && DeriveDiskState(index) == DiskState::kActive) return true;
+  }
+  return false;
+}
+
+bool ContainerTable::AcceptsAppends(size_t disk_index) const {
+  return disk_spaces_[disk_index] &&
+         (disk_states_[disk_index] == DiskState::kActive || !HasActiveDisk());
+}
+
 void ContainerTable::SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space) {
   const MutexLock lock(mutex_);
-  disk_spaces_[disk_index] = space;
+  if (disk_states_[disk_index] != DiskState::kRemoved) disk_spaces_[disk_index] = space;
 }
 
 void ContainerTable::SetStoreWorkspace(uint64_t byte_count) {
@@ -103,7 +181,7 @@ std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
   uint64_t weight_sum = 0;
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
     const std::optional<DiskSpace>& space = disk_spaces_[index];
-    if (!space) continue;
+    if (!space || !AcceptsAppends(index)) continue;
     // The first disk fills last, so that metadata can grow while other disks have space.
     const uint64_t reserved_bytes = index == 0
                                         ? (2 * GetReservedBytes(*space)) + store_workspace_bytes_
@@ -122,17 +200,31 @@ std::vector<std::string> ContainerTable::ListFailedDirectories() const {
   const MutexLock lock(mutex_);
   std::vector<std::string> failed;
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
-    if (!disk_spaces_[index]) failed.push_back(directories_[index]);
+    if (DeriveDiskState(index) == DiskState::kFailed) failed.push_back(directories_[index]);
   }
   return failed;
 }
 
 ChunkSpace ContainerTable::GetSpace() const {
   const MutexLock lock(mutex_);
+  return ComputeSpace(std::nullopt);
+}
+
+std::optional<ChunkSpace> ContainerTable::GetSpaceWithoutDisk(size_t disk_index) const {
+  const MutexLock lock(mutex_);
+  if (!HasActiveDisk(disk_index)) return std::nullopt;
+  return ComputeSpace(disk_index);
+}
+
+// The containers of a draining disk count as used, because they will move to the other disks.
+ChunkSpace ContainerTable::ComputeSpace(std::optional<size_t> excluded_index) const {
   const uint64_t used_bytes = SumWorkingDiskBytes();
-  uint64_t capacity = used_bytes;
-  for (const std::optional<DiskSpace>& space : disk_spaces_) {
-    if (space) capacity += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
+  uint64_t capacity = 0;
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    const std::optional<DiskSpace>& space = disk_spaces_[index];
+    if (!space || index == excluded_index || !AcceptsAppends(index)) continue;
+    capacity +=
+        disk_bytes_[index] + SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
   capacity = std::min(capacity, capacity_bytes_);
   const uint64_t uploadable_bytes =
@@ -150,8 +242,10 @@ uint64_t ContainerTable::GetFirstDiskExcess(uint64_t container_bytes) const {
   const uint64_t capacity = GetSpace().capacity_bytes;
   const MutexLock lock(mutex_);
   uint64_t other_free_bytes = 0;
-  for (const std::optional<DiskSpace>& space : std::span(disk_spaces_).subspan(1)) {
-    if (space) other_free_bytes += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
+  for (size_t index = 1; index < disk_spaces_.size(); ++index) {
+    const std::optional<DiskSpace>& space = disk_spaces_[index];
+    if (space && AcceptsAppends(index))
+      other_free_bytes += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
   const std::optional<DiskSpace>& space = disk_spaces_.front();
   if (!space) return 0;
@@ -200,7 +294,7 @@ std::vector<std::string> ContainerTable::ListUnwritableDirectories() const {
   }
   std::vector<std::string> unwritable;
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
-    if (disk_spaces_[index]) unwritable.push_back(directories_[index]);
+    if (AcceptsAppends(index)) unwritable.push_back(directories_[index]);
   }
   return unwritable;
 }
@@ -283,13 +377,15 @@ std::vector<ContainerSummary> ContainerTable::ListContainers() const {
   std::vector<ContainerSummary> summaries;
   summaries.reserve(containers_.size());
   for (const auto& [id, container] : containers_) {
-    summaries.push_back({.id = id,
-                         .size = container.size,
-                         .live_bytes = container.live_bytes,
-                         .overhead_bytes = container.overhead_bytes,
-                         .is_pinned = !container.pin.expired(),
-                         .is_checkpointed = container.is_checkpointed,
-                         .is_on_first_disk = container.disk_index == 0});
+    summaries.push_back(
+        {.id = id,
+         .size = container.size,
+         .live_bytes = container.live_bytes,
+         .overhead_bytes = container.overhead_bytes,
+         .is_pinned = !container.pin.expired(),
+         .is_checkpointed = container.is_checkpointed,
+         .is_on_first_disk = container.disk_index == 0,
+         .must_move = disk_spaces_[container.disk_index] && !AcceptsAppends(container.disk_index)});
   }
   return summaries;
 }

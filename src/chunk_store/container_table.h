@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "chunk_store/container_format.h"
 #include "protocol/chunk_admin.h"
+#include "protocol/disk_admin.h"
 
 namespace hivefs {
 
@@ -24,6 +25,7 @@ struct ContainerSummary {
   bool is_pinned = false;
   bool is_checkpointed = false;  // A restart need not scan it.
   bool is_on_first_disk = false;
+  bool must_move = false;  // Its disk is draining, and another accepts appends.
 };
 
 // The containers and disks of one node, in memory. Thread-safe.
@@ -33,16 +35,28 @@ class ContainerTable {
   ContainerTable(Disk& disk, const std::vector<std::string>& directories, uint64_t capacity_bytes);
 
   Disk& GetDisk() const { return disk_; }
-  size_t GetDiskCount() const { return directories_.size(); }
-  const std::string& GetDirectory(size_t disk_index) const { return directories_[disk_index]; }
+  // Includes failed and removed disks, whose indexes are never reused.
+  size_t GetDiskCount() const;
+  std::string GetDirectory(size_t disk_index) const;
+  // Appends a working disk without containers.
+  void AddDisk(std::string directory, DiskSpace space);
+  void SetDraining(size_t disk_index, bool is_draining);
+  // Has no effect, and returns false, if the disk works and has a container.
+  bool TryRemoveDisk(size_t disk_index);
+  DiskState GetDiskState(size_t disk_index) const;
+  // By index. DiskReport::path is empty.
+  std::vector<DiskReport> ListDisks() const;
+  size_t CountWorkingDisks() const;
   // nullopt marks the disk as failed.
   void SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space);
   // See KeyValueStore::GetWorkspaceBytes.
   void SetStoreWorkspace(uint64_t byte_count);
-  // The working disks. `random_value` selects the first, in proportion to free space.
+  // The disks that accept appends. `random_value` selects the first, in proportion to free space.
   std::vector<size_t> RankDisks(uint64_t random_value) const;
   std::vector<std::string> ListFailedDirectories() const;
   ChunkSpace GetSpace() const;
+  // What GetSpace would return during a drain of that disk, or nullopt if no other is active.
+  std::optional<ChunkSpace> GetSpaceWithoutDisk(size_t disk_index) const;
   // The bytes that should move off the first disk, so that metadata can grow. It is 0 unless the
   // other disks have space for `container_bytes`.
   uint64_t GetFirstDiskExcess(uint64_t container_bytes) const;
@@ -94,16 +108,25 @@ class ContainerTable {
     std::shared_ptr<File> file;
   };
 
+  // A draining disk accepts appends only if no active one works.
+  bool AcceptsAppends(size_t disk_index) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasActiveDisk(std::optional<size_t> excluded_index = {}) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  DiskState DeriveDiskState(size_t disk_index) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  ChunkSpace ComputeSpace(std::optional<size_t> excluded_index) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t SumWorkingDiskBytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Task<Result<Buffer>> ReadRange(ContainerId id, uint32_t begin, uint32_t end);
   std::shared_ptr<File> FindOpenFile(ContainerId id) const;
   void CacheOpenFile(ContainerId id, std::shared_ptr<File> file);
 
   Disk& disk_;
-  const std::vector<std::string> directories_;
   const uint64_t capacity_bytes_;
 
   mutable Mutex mutex_;
+  std::vector<std::string> directories_ ABSL_GUARDED_BY(mutex_);
+  // Never kFailed: a failed disk, like a removed one, has no entry in `disk_spaces_`.
+  std::vector<DiskState> disk_states_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::optional<DiskSpace>> disk_spaces_ ABSL_GUARDED_BY(mutex_);
   absl::btree_map<ContainerId, Container> containers_ ABSL_GUARDED_BY(mutex_);
   std::deque<ContainerId> open_files_ ABSL_GUARDED_BY(mutex_);  // Oldest first.

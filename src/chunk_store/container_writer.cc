@@ -155,6 +155,11 @@ Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::C
     container->id = {GenerateRandom() >> 8};  // 56 bits encode in 8 bytes.
     container->pin = table_.AddContainer(container->id, disk_index_);
   }
+  // The append selected this disk before its drain. From here on, the container prevents a removal.
+  if (table_.GetDiskState(disk_index_) == DiskState::kRemoved) {
+    table_.EraseContainer(container->id);
+    co_return MakeError(ErrorCode::kUnavailable, "{} is removed", table_.GetDirectory(disk_index_));
+  }
   container->target_size = table_.GetTargetContainerSize();
   Disk& disk = table_.GetDisk();
   container->file = HIVEFS_CO_TRY(
@@ -163,17 +168,22 @@ Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::C
   co_return container;
 }
 
-ContainerWriterSet::ContainerWriterSet(ContainerTable& table) : table_(table) {
-  for (size_t index = 0; index < table.GetDiskCount(); ++index) {
-    writers_.emplace_back(table, index);
-  }
+ContainerWriterSet::ContainerWriterSet(ContainerTable& table)
+    : table_(table), writers_(table.GetDiskCount() + kMaxAddedDiskCount) {
+  for (size_t index = 0; index < table.GetDiskCount(); ++index)
+    writers_[index] = std::make_unique<ContainerWriter>(table, index);
+}
+
+void ContainerWriterSet::AddWriter() {
+  const size_t index = table_.GetDiskCount();
+  writers_.at(index) = std::make_unique<ContainerWriter>(table_, index);
 }
 
 Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
     std::vector<ContainerRecord> records) {
   const std::vector<size_t> disks = table_.RankDisks(GenerateRandom());
   for (const size_t disk_index : disks) {
-    Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
+    Result<AppendedRecords> result = co_await writers_[disk_index]->AppendRecords(records);
     if (!result.ok() && disk_index != disks.back()) continue;
     // A node that reports no space receives no uploads. A disk without free inodes reports space.
     table_.RecordAppend(!result.ok() &&
@@ -183,14 +193,14 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
     }
     co_return result;
   }
-  co_return MakeError(ErrorCode::kUnavailable, "all {} data disks have failed", writers_.size());
+  co_return MakeError(ErrorCode::kUnavailable, "all data disks have failed");
 }
 
 Task<Result<AppendedRecords>> ContainerWriterSet::AppendToLaterDisks(
     std::vector<ContainerRecord> records) {
   for (const size_t disk_index : table_.RankDisks(GenerateRandom())) {
     if (disk_index == 0) continue;
-    Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
+    Result<AppendedRecords> result = co_await writers_[disk_index]->AppendRecords(records);
     if (result.ok()) co_return result;
   }
   ++failed_later_append_count_;
@@ -210,12 +220,14 @@ Task<> ContainerWriterSet::TestAppends(ContainerRecord record) {
 }
 
 void ContainerWriterSet::SealContainer(ContainerId container) {
-  for (ContainerWriter& writer : writers_) writer.SealContainer(container);
+  for (size_t index = 0, count = table_.GetDiskCount(); index < count; ++index)
+    writers_[index]->SealContainer(container);
 }
 
 uint64_t ContainerWriterSet::GetGroupCount() const {
   uint64_t count = 0;
-  for (const ContainerWriter& writer : writers_) count += writer.GetGroupCount();
+  for (size_t index = 0; index < table_.GetDiskCount(); ++index)
+    count += writers_[index]->GetGroupCount();
   return count;
 }
 

@@ -80,12 +80,17 @@ class ContainerWriter {
   TaskScope scope_;
 };
 
+// How often a disk can be added to a running node.
+inline constexpr size_t kMaxAddedDiskCount = 256;
+
 // One writer for each disk. Separate sets keep new chunks apart from those that survived a
 // compaction.
 class ContainerWriterSet {
  public:
   explicit ContainerWriterSet(ContainerTable& table);
 
+  // Call it before ContainerTable::AddDisk, which publishes the disk to the other loops.
+  void AddWriter();
   // Tries each working disk. Callable from any loop.
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
   // Tries each working disk but the first.
@@ -98,7 +103,8 @@ class ContainerWriterSet {
   Task<> TestAppends(ContainerRecord record);
 
   ContainerTable& table_;
-  std::deque<ContainerWriter> writers_;
+  // By disk. It has its final size from the start, because any loop reads it.
+  std::vector<std::unique_ptr<ContainerWriter>> writers_;
   std::atomic<bool> is_testing_appends_ = false;
   std::atomic<uint64_t> failed_later_append_count_ = 0;
   TaskScope scope_;

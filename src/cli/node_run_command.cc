@@ -85,9 +85,7 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
                       .repair_bytes_per_second = node.repair_bytes_per_second,
                       .compaction_bytes_per_second = node.compaction_bytes_per_second,
                       .scrub_period = node.scrub_period};
-  for (const std::string& directory : node.data_directories) {
-    options.mount_points[directory] = FindMountPoint(directory);
-  }
+  options.find_mount_point = FindMountPoint;
   options.state_directory = SelectNodeStateDirectory(config.path, options);
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;

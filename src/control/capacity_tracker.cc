@@ -6,7 +6,7 @@
 namespace hivefs {
 namespace {
 
-// A node learns of new disks and of a new node.capacity only at its start.
+// A start can change node.data_directories and node.capacity.
 constexpr uint64_t kRecentStartMs = 30'000;
 
 bool ExceedsTolerance(uint64_t map_bytes, uint64_t reported_bytes) {
@@ -18,7 +18,7 @@ bool HasChangedDisks(const NodeInfo& node, const NodeReport& report) {
   if (!node.capacity_bytes) return true;
   const ChunkNodeStatistics& chunks = report.chunks;
   return ExceedsTolerance(*node.capacity_bytes, chunks.capacity_bytes) &&
-         (report.uptime_ms < kRecentStartMs ||
+         (report.uptime_ms < kRecentStartMs || report.has_changed_disks ||
           (!chunks.failed_directories.empty() && chunks.capacity_bytes < *node.capacity_bytes));
 }
 

@@ -19,8 +19,8 @@ class CapacityTracker {
   // causes one set of moves, and not two each day.
   static constexpr Duration kIncreaseDelay = 25h;
 
-  // A change counts at once for a node that is new, has just started or has lost a disk. Has no
-  // effect below node level 1. Returns whether `map` has changed.
+  // A change counts at once for a node that is new, has just started or has gained or lost a disk.
+  // Has no effect below node level 1. Returns whether `map` has changed.
   bool UpdateCapacities(ShardMap& map, const NodeReports& reports, TimePoint now);
 
  private:

@@ -32,6 +32,7 @@ struct NodeReport {
   // The shards that await BootstrapRequest: the node is their only voter, and has no trace of them.
   Extension<uint64_t> unbootstrapped_shard_count;
   Extension<NodeId> hosts_last_node_id;  // See RpcGrowthCheck::heard_id.
+  Extension<bool> has_changed_disks;     // Present for a while after a `hivefs disk` command.
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;

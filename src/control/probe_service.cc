@@ -37,8 +37,8 @@ Task<Status> WriteProbeFile(Disk& disk, std::string directory, Buffer bytes) {
 }  // namespace
 
 ProbeService::ProbeService(Environment& environment, ShardRouter& router,
-                           std::vector<std::string> directories)
-    : environment_(environment), router_(router), directories_(std::move(directories)) {
+                           std::function<std::vector<std::string>()> list_directories)
+    : environment_(environment), router_(router), list_directories_(std::move(list_directories)) {
   RpcEndpoint& endpoint = router.GetEndpoint();
   registrations_.push_back(
       endpoint.Serve<ProbeRequest>(ShardId{}, std::bind_front(&ProbeService::HandleProbe, this)));
@@ -59,8 +59,9 @@ Task<Result<Buffer>> ProbeService::HandleProbe(const Identity& /*caller*/, Probe
   co_await environment_.RunOnWorker(
       [bytes = request.bytes] { return ComputeChunkHash(bytes.view()); });
   std::vector<Task<Status>> writes;
-  writes.reserve(directories_.size());
-  for (const std::string& directory : directories_) {
+  const std::vector<std::string> directories = list_directories_();
+  writes.reserve(directories.size());
+  for (const std::string& directory : directories) {
     writes.push_back(WriteProbeFile(environment_.GetDisk(), directory, request.bytes));
   }
   // Only the duration matters. The chunk store detects disks that fail or are full.

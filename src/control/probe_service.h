@@ -44,8 +44,9 @@ struct ProbePeersRequest {
 // Serves both requests on the constructing loop.
 class ProbeService {
  public:
-  // `directories` has one for each disk.
-  ProbeService(Environment& environment, ShardRouter& router, std::vector<std::string> directories);
+  // `list_directories` returns one directory for each disk.
+  ProbeService(Environment& environment, ShardRouter& router,
+               std::function<std::vector<std::string>()> list_directories);
 
  private:
   Task<Result<Buffer>> HandleProbe(const Identity& caller, ProbeRequest request);
@@ -56,7 +57,7 @@ class ProbeService {
 
   Environment& environment_;
   ShardRouter& router_;
-  const std::vector<std::string> directories_;
+  const std::function<std::vector<std::string>()> list_directories_;
   std::set<NodeId> probed_nodes_;  // Each has one probe in flight, which may have timed out.
   Notifier probe_ended_;
   Duration longest_stall_{};

@@ -1,9 +1,11 @@
 #include "node/data_directories.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 
+#include "chunk_store/container_format.h"
 #include "node/whole_file.h"
 
 namespace hivefs {
@@ -14,7 +16,8 @@ constexpr const char* kStampName = "/node.stamp";
 constexpr const char* kShardMapName = "/pool.map";
 constexpr std::array kDataSubdirectories = {"/containers", "/store"};
 
-Status CheckStamp(std::string_view content, const DirectoryStamp& expected) {
+Status CheckStamp(std::string_view content, const DirectoryStamp& expected,
+                  bool allows_reordering) {
   const DirectoryStamp stamp = HIVEFS_TRY(DecodeStampFile(content));
   if (stamp.pool != expected.pool) {
     return MakeError(ErrorCode::kFailedPrecondition,
@@ -28,6 +31,7 @@ Status CheckStamp(std::string_view content, const DirectoryStamp& expected) {
                      "node.data_directories",
                      stamp.node, expected.node);
   }
+  if (allows_reordering && stamp.directory_index != 0 && expected.directory_index != 0) return {};
   if (stamp.directory_index != expected.directory_index) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      "the directory was at index {} of node.data_directories and is now at index "
@@ -57,14 +61,16 @@ Task<Status> ReplaceFileOnFirstDisk(Disk& disk, const NodeOptions& options, std:
 }
 
 Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOptions& options) {
-  const size_t directory_count = options.data_directories.size();
-  HIVEFS_CHECK(directory_count > 0);
+  HIVEFS_CHECK(!options.data_directories.empty());
   DataDirectories directories(disk, options);
   co_await directories.LoadDiskRecords();
+  directories.ApplyRecordedChanges();
+  for (const std::string& path : directories.paths()) directories.FindMountPoint(path);
   std::vector<uint32_t> unstamped_indexes;
   bool has_lost_first_disk = false;
-  for (uint32_t index = 0; index < directory_count; ++index) {
-    const Result<bool> is_stamped = co_await directories.LockDirectory(index);
+  for (uint32_t index = 0; index < directories.paths().size(); ++index) {
+    const Result<bool> is_stamped =
+        co_await directories.LockDirectory(directories.GetPath(index), index);
     HIVEFS_CO_TRY(directories.TolerateDiskFailure(index, is_stamped.status()));
     if (!is_stamped.ok()) continue;
     if (*is_stamped) {
@@ -85,8 +91,78 @@ Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOption
   co_return directories;
 }
 
-Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
-  const std::string& path = GetPath(index);
+void DataDirectories::ApplyRecordedChanges() {
+  if (!record_.changes) return;
+  std::vector<std::string>& paths = options_.data_directories;
+  for (const auto& [path, state] : record_.changes->states) {
+    if (path == paths.front()) continue;
+    if (state == DiskState::kRemoved) {
+      std::erase(paths, path);
+    } else if (std::ranges::count(paths, path) == 0) {
+      paths.push_back(path);
+    }
+  }
+}
+
+void DataDirectories::FindMountPoint(const std::string& path) {
+  if (options_.find_mount_point) mount_points_[path] = options_.find_mount_point(path);
+}
+
+DiskState DataDirectories::GetRecordedState(size_t index) const {
+  if (removed_indexes_.contains(index)) return DiskState::kRemoved;
+  if (!record_.changes || !record_.changes->states.contains(GetPath(index)))
+    return DiskState::kActive;
+  return record_.changes->states.at(GetPath(index));
+}
+
+Task<Status> DataDirectories::RecordState(size_t index, DiskState state) {
+  if (state == DiskState::kRemoved) {
+    removed_indexes_.insert(index);
+    lock_files_.erase(GetPath(index));
+    // The path can later name another filesystem.
+    record_.mount_points.erase(GetPath(index));
+  }
+  return SaveChange(GetPath(index), state);
+}
+
+Task<Status> DataDirectories::SaveChange(std::string path, DiskState state) {
+  DiskChanges& changes = record_.changes ? *record_.changes : record_.changes.emplace();
+  ++changes.version;
+  changes.states[std::move(path)] = state;
+  return SaveDiskRecord();
+}
+
+Task<Result<bool>> DataDirectories::AddDirectory(std::string path) {
+  const auto index = static_cast<uint32_t>(paths().size());
+  HIVEFS_CO_TRY(co_await disk_->ListDirectory(path));
+  lock_files_.erase(path);  // That of a failed disk.
+  absl::Cleanup unlock = [&] { lock_files_.erase(path); };
+  FindMountPoint(path);
+  const bool is_stamped = HIVEFS_CO_TRY(co_await LockDirectory(path, index));
+  if (!is_stamped) {
+    // Until the change is recorded, a start expects the index that the path had before.
+    const auto old_index =
+        static_cast<uint32_t>(std::ranges::find(paths(), path) - paths().begin());
+    HIVEFS_CO_TRY(co_await ReplaceWholeFile(*disk_, path, kStampName,
+                                            EncodeStampFile(GetStamp(old_index), kLevel0)));
+  }
+  HIVEFS_CO_TRY(co_await disk_->CreateDirectories(path + "/containers"));
+  const std::vector<std::string> names =
+      HIVEFS_CO_TRY(co_await disk_->ListDirectory(path + "/containers"));
+  if (mount_points_.contains(path)) record_.mount_points[path] = mount_points_[path];
+  HIVEFS_CO_TRY(co_await SaveChange(path, DiskState::kActive));
+  if (std::ranges::any_of(
+          names, [](const std::string& name) { return ParseContainerFileName(name).has_value(); }))
+    co_return false;
+  for (size_t old_index = 0; old_index < index; ++old_index) {
+    if (GetPath(old_index) == path) removed_indexes_.insert(old_index);
+  }
+  options_.data_directories.push_back(path);
+  std::move(unlock).Cancel();
+  co_return true;
+}
+
+Task<Result<bool>> DataDirectories::LockDirectory(std::string path, uint32_t index) {
   auto content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
   if (!content) {
     HIVEFS_CO_TRY(co_await CheckUnstampedDirectory(path));
@@ -98,11 +174,14 @@ Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
                         "the data directory {} is in use by another process; stop that node first",
                         path);
   }
-  lock_files_.push_back(HIVEFS_CO_TRY(std::move(lock_file)));
+  lock_files_[path] = HIVEFS_CO_TRY(std::move(lock_file));
   // Until the lock was taken, another process could stamp the directory.
   content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
   if (!content) co_return false;
-  HIVEFS_CO_TRY(CheckStamp(content->view(), GetStamp(index)).WithContext(path + kStampName));
+  // Disk commands shift the indexes of the later directories.
+  const bool allows_reordering = record_.changes || index == paths().size();
+  HIVEFS_CO_TRY(CheckStamp(content->view(), GetStamp(index), allows_reordering)
+                    .WithContext(path + kStampName));
   if (index == 0) stamped_level_ = GetStampedLevel(content->view());
   // A release before 0.3.0 must not open what this one writes, and cannot start without this disk.
   if (std::string stamp = EncodeStampFile(GetStamp(index), stamped_level_);
@@ -117,8 +196,8 @@ Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
 Task<Status> DataDirectories::CheckUnstampedDirectory(std::string path) const {
   // Files that are written under an unused mount point vanish when the disk is mounted.
   const auto recorded = record_.mount_points.find(path);
-  const auto current = options_.mount_points.find(path);
-  if (recorded != record_.mount_points.end() && current != options_.mount_points.end() &&
+  const auto current = mount_points_.find(path);
+  if (recorded != record_.mount_points.end() && current != mount_points_.end() &&
       recorded->second != current->second && recorded->second.starts_with(current->second)) {
     co_return Status::FromErrno(
         ENODEV, fmt::format("the disk of the data directory {} is not mounted; mount it, or an "
@@ -127,8 +206,7 @@ Task<Status> DataDirectories::CheckUnstampedDirectory(std::string path) const {
   }
   // Its filesystem still has the first directory, so this is no replacement disk.
   if (has_first_stamp_ && recorded != record_.mount_points.end() &&
-      current != options_.mount_points.end() &&
-      current->second == options_.mount_points.at(GetPath(0)) &&
+      current != mount_points_.end() && current->second == mount_points_.at(GetPath(0)) &&
       (co_await disk_->ListDirectory(path)).ok()) {
     co_return Status::FromErrno(
         ENODEV, fmt::format("the data directory {} has been emptied; restore its files, or remove "
@@ -159,7 +237,8 @@ Status DataDirectories::TolerateDiskFailure(size_t index, Status status) {
 std::vector<std::string> DataDirectories::ListUsablePaths() const {
   std::vector<std::string> paths;
   for (size_t index = 0; index < options_.data_directories.size(); ++index) {
-    if (!errors_.contains(index)) paths.push_back(GetPath(index));
+    if (!errors_.contains(index) && !removed_indexes_.contains(index))
+      paths.push_back(GetPath(index));
   }
   return paths;
 }
@@ -178,13 +257,18 @@ Task<> DataDirectories::LoadDiskRecords() {
     if (!bytes) continue;
     has_held_replicas_ = true;
     Result<DiskRecord> record = DecodeDiskRecordFile(bytes->view());
-    if (record.ok()) record_.mount_points.merge(record->mount_points);
+    if (!record.ok()) continue;
+    record_.mount_points.merge(record->mount_points);
+    if (record->changes &&
+        (!record_.changes || record->changes->version > record_.changes->version))
+      record_.changes = std::move(record->changes);
   }
 }
 
 Task<Status> DataDirectories::SaveDiskRecord() {
+  const Semaphore::Permit permit = co_await record_mutex_->Acquire();
   const std::vector<std::string> directories = ListRecordDirectories();
-  for (const auto& [path, mount_point] : options_.mount_points) {
+  for (const auto& [path, mount_point] : mount_points_) {
     if (std::ranges::count(directories, path) > 0) record_.mount_points[path] = mount_point;
   }
   for (const std::string& directory : directories) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,9 +30,19 @@ class DataDirectories {
   // is fatal only in the first directory.
   static Task<Result<DataDirectories>> Open(Disk& disk, const NodeOptions& options);
 
+  // NodeOptions::data_directories, with the changes of earlier commands. AddDirectory appends to
+  // it, and a directory that is removed while the node runs keeps its index.
+  const std::vector<std::string>& paths() const { return options_.data_directories; }
+  DiskState GetRecordedState(size_t index) const;
+  // Durably records a drain, its cancellation or a removal. A removal also unlocks the directory.
+  Task<Status> RecordState(size_t index, DiskState state);
+  // Checks, locks, stamps and records the existing directory `path`, which no working disk has.
+  // Returns false if it has containers: it then joins `paths` only at the next start.
+  Task<Result<bool>> AddDirectory(std::string path);
+
   // Why a directory must not be used, by its index.
   const std::map<size_t, Status>& errors() const { return errors_; }
-  // The directories without an error.
+  // The directories that have no error and are not removed.
   std::vector<std::string> ListUsablePaths() const;
   // If true, a first replica of a shard that the store lacks has been lost, and is not new.
   bool has_held_replicas() const { return has_held_replicas_; }
@@ -56,8 +67,11 @@ class DataDirectories {
   }
   std::vector<std::string> ListRecordDirectories() const;
   Task<> LoadDiskRecords();
+  void ApplyRecordedChanges();
+  void FindMountPoint(const std::string& path);
+  Task<Status> SaveChange(std::string path, DiskState state);
   // Returns whether the directory has a stamp.
-  Task<Result<bool>> LockDirectory(uint32_t index);
+  Task<Result<bool>> LockDirectory(std::string path, uint32_t index);
   Task<Status> CheckUnstampedDirectory(std::string path) const;
   // Returns `status`, unless the node can run without the directory.
   Status TolerateDiskFailure(size_t index, Status status);
@@ -68,9 +82,13 @@ class DataDirectories {
   bool has_held_replicas_ = false;
   bool has_first_stamp_ = false;          // An earlier process has stamped the first directory.
   FeatureLevel stamped_level_ = kLevel0;  // Of the first directory.
+  std::unique_ptr<Semaphore> record_mutex_ = std::make_unique<Semaphore>(1);
   std::unique_ptr<Semaphore> stamp_mutex_ = std::make_unique<Semaphore>(1);
   std::map<size_t, Status> errors_;
-  std::vector<std::shared_ptr<File>> lock_files_;
+  std::set<size_t> removed_indexes_;
+  // By path. The mount points are those of the start, or of AddDirectory.
+  std::map<std::string, std::string> mount_points_;
+  std::map<std::string, std::shared_ptr<File>> lock_files_;
 };
 
 }  // namespace hivefs

@@ -25,7 +25,7 @@ ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node,
       .index_memory_bytes = node.index_memory_bytes.value_or(node.memory_bytes / 16 * 3),
       .memory_bytes = node.memory_bytes / 8 * 3,
       .capacity_bytes = node.capacity_bytes};
-  for (const std::string& directory : node.data_directories) {
+  for (const std::string& directory : directories.paths()) {
     options.directories.push_back(directory + "/containers");
   }
   if (node.repair_bytes_per_second) options.repair_bytes_per_second = *node.repair_bytes_per_second;

@@ -21,8 +21,8 @@ struct NodeOptions {
   std::string listen_address;  // Empty selects the node's address in the map.
   // One for each disk. The first also holds the Raft log and the key-value store.
   std::vector<std::string> data_directories;
-  // By data directory: where the filesystem that now contains it is mounted, if that is known.
-  std::map<std::string, std::string> mount_points;
+  // Returns where the filesystem that now contains a directory is mounted. It may be empty.
+  std::function<std::string(const std::string&)> find_mount_point;
   // A directory on none of the data disks, for a copy of the DiskRecord. If it is empty, a node
   // whose disks are all missing cannot be told from a new one.
   std::string state_directory;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "protocol/disk_admin.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
@@ -17,9 +18,16 @@ struct DirectoryStamp {
   uint32_t directory_index = 0;  // The position in NodeOptions::data_directories.
 };
 
+// The results of `hivefs disk` commands, which override NodeOptions::data_directories.
+struct DiskChanges {
+  uint64_t version = 0;                     // The highest among the copies counts.
+  std::map<std::string, DiskState> states;  // By data directory. Never kFailed.
+};
+
 // Its existence proves that the node has held replicas.
 struct DiskRecord {
   std::map<std::string, std::string> mount_points;  // By data directory.
+  Extension<DiskChanges> changes;                   // Only at node level 1.
 };
 
 // Kept on the first disk and, never ahead of that copy, in the state directory.

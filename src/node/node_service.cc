@@ -70,6 +70,7 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
     report.retained_shards.emplace(shards.begin(), shards.end());
   if (const uint64_t count = reconciler_.unbootstrapped_shard_count(); count != 0)
     report.unbootstrapped_shard_count = count;
+  if (disks_.HasRecentChange()) report.has_changed_disks = true;
   report.hosts_last_node_id = components_.endpoint->GetHostsLastNodeId();
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();

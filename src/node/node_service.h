@@ -3,6 +3,7 @@
 #include "control/node_requests.h"
 #include "control/probe_service.h"
 #include "node/data_loss_reporter.h"
+#include "node/disk_service.h"
 #include "node/reconciler.h"
 
 namespace hivefs {
@@ -34,7 +35,8 @@ class NodeService {
   uint64_t sampled_repaired_bytes_ = 0;
   uint64_t repair_bytes_per_second_ = 0;
   ProbeService probes_{components_.environment, *components_.router,
-                       components_.directories.ListUsablePaths()};
+                       [this] { return components_.directories.ListUsablePaths(); }};
+  DiskService disks_{components_};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 

@@ -11,6 +11,7 @@
 #include "protocol/chunk_admin.h"
 #include "protocol/control.h"
 #include "protocol/control_host_status.h"
+#include "protocol/disk_admin.h"
 #include "protocol/host_callbacks.h"
 #include "protocol/metadata.h"
 #include "protocol/metadata_admin.h"
@@ -65,7 +66,8 @@ constexpr auto kChecks = MakeChecks<
     ListOtherMountsRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
     HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest,
     BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
-    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest>();
+    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest, AddDiskRequest,
+    DrainDiskRequest, ListDisksRequest>();
 
 }  // namespace
 

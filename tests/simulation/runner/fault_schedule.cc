@@ -27,15 +27,29 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
     : context_(context), cluster_(context.cluster()), random_(context.random()) {
   using Self = FaultSchedule;
   const double probability = random_.PickValue({0.2, 0.5, 0.5, 1.0});
-  for (const Fault fault :
-       {&Self::CrashHost,         &Self::CrashHost,        &Self::CrashHost,
-        &Self::CrashNode,         &Self::CrashNode,        &Self::CrashRack,
-        &Self::PauseProcess,      &Self::PartitionNetwork, &Self::PartitionNetwork,
-        &Self::ResetConnections,  &Self::JumpClock,        &Self::SlowDisk,
-        &Self::DamageNodeDisk,    &Self::ChangeMembership, &Self::ResizeNodeDisk,
-        &Self::ConfirmDisk,       &Self::RunMaintenance,   &Self::CrashHostAfterConfirmation,
-        &Self::HideAllFirstDisks, &Self::SlowNode,         &Self::CutSitePower,
-        &Self::RebootNodes}) {
+  for (const Fault fault : {&Self::CrashHost,
+                            &Self::CrashHost,
+                            &Self::CrashHost,
+                            &Self::CrashNode,
+                            &Self::CrashNode,
+                            &Self::CrashRack,
+                            &Self::PauseProcess,
+                            &Self::PartitionNetwork,
+                            &Self::PartitionNetwork,
+                            &Self::ResetConnections,
+                            &Self::JumpClock,
+                            &Self::SlowDisk,
+                            &Self::DamageNodeDisk,
+                            &Self::ChangeMembership,
+                            &Self::ResizeNodeDisk,
+                            &Self::ChangeNodeDisks,
+                            &Self::ConfirmDisk,
+                            &Self::RunMaintenance,
+                            &Self::CrashHostAfterConfirmation,
+                            &Self::HideAllFirstDisks,
+                            &Self::SlowNode,
+                            &Self::CutSitePower,
+                            &Self::RebootNodes}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
 }

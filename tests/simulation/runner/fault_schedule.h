@@ -49,6 +49,7 @@ class FaultSchedule {
   Task<> SlowNode();
   Task<> ChangeMembership();
   Task<> ResizeNodeDisk();
+  Task<> ChangeNodeDisks();
   Task<> RunMaintenance();
 
   // Skips those of `daemons` that another fault is using. `while_down` runs after the first crash.
