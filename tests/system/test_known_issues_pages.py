@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness.commands import wait_until
-from harness.files import write_file
+from harness.files import MIB, write_file
 from harness.posix import open_descriptor, requires_root
 from test_failed_writes import read_status, start_writer
 from test_mapped_stores import PAGE_SIZE, map_file
@@ -31,6 +31,19 @@ def test_change_of_another_page_keeps_a_direct_read_into_a_mapping(start_cluster
             with open_descriptor(cluster.get_mount(1) / "file", os.O_WRONLY) as remote:
                 os.pwrite(remote, b"remote", PAGE_SIZE)
             path.read_bytes()
+
+
+@requires_root
+@pytest.mark.xfail(reason="a direct or a throttled write detaches a pinned page", strict=False)
+def test_a_sole_writer_keeps_a_direct_read_into_a_mapping_of_its_page(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=3, fault_injection=True)
+    path = cluster.get_mount(0) / "file"
+    cluster.partition("host-0", rate="2MB")
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"." * PAGE_SIZE)
+        with map_file(path) as (_, mapping), read_into_mapping(cluster, mapping):
+            for _ in range(12):
+                assert os.pwrite(writer, os.urandom(MIB // 2), PAGE_SIZE // 2) == MIB // 2
 
 
 @pytest.mark.xfail(reason="a writeback does not tell a store from a withdrawn write", strict=False)
