@@ -74,7 +74,9 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   const uint64_t last_grant_number = host_->locks.last_grant_number();
   Status status;
   // A read-only handle may have created the file, but it does not sync for another writer.
-  if (file->is_writable || !inode->HasWritableHandle()) status = co_await host_->io.Sync(inode);
+  if (file->is_writable || (inode->IsOwned() && !inode->HasWritableHandle())) {
+    status = co_await host_->io.Sync(inode);
+  }
   if (inode->has_locks || file->uses_locks) {
     HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner, last_grant_number));
   }

@@ -172,9 +172,8 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
 }
 
 // A killed process closes its descriptors before it ends. /proc only saves a live one the drop.
-Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
+Task<> DropWithdrawnWrite(FuseRequest& request) {
   FuseContext& context = request.context();
-  if (!context.files.withdrawn_writes().MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
   request.extras().is_dropping_pages = true;
   const CallerState caller = co_await context.environment.RunOnWorker(
       std::bind_front(context.device.GetCallerInspector().GetCallerProbe(), request.thread_id()));
@@ -187,13 +186,18 @@ Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
   // Flush starts first, because it must end only the locks that exist at the request's arrival. The
   // drop does not await it, because a killed caller does not either.
   Status status;
-  std::vector<Task<>> tasks;
   const auto flush = [&]() -> Task<> {
     status = co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
   };
-  tasks.push_back(flush());
-  tasks.push_back(DropWithdrawnWrite(request, file.GetHandle()));
-  co_await AwaitAll(std::move(tasks));
+  if (request.context().files.withdrawn_writes().MayHaveWithdrawnWrite(
+          request.GetCall(file.GetHandle()))) {
+    std::vector<Task<>> tasks;
+    tasks.push_back(flush());
+    tasks.push_back(DropWithdrawnWrite(request));
+    co_await AwaitAll(std::move(tasks));
+  } else {
+    co_await flush();
+  }
   HIVEFS_CO_TRY(status);
   co_return request.context().files.mappings().writeback_errors().ReportToClose(request.node(),
                                                                                 file.GetHandle());

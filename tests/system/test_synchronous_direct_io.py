@@ -93,7 +93,6 @@ def test_aligned_direct_extension_at_the_position_is_not_overwritten(mounts, fil
     assert ((mounts[1] / "file").read_bytes() == b"a" * size + b"b" * max(result, 0)) is True
 
 
-@pytest.mark.xfail(reason="the mount does not guard aligned O_DIRECT overwrites", strict=False)
 @pytest.mark.parametrize("direct_io_mode", ["asynchronous"])
 def test_aligned_direct_overwrite_at_the_position_is_not_overwritten(mounts, direct_io_mode):
     (mounts[1] / "file").write_bytes(bytes(2 * PAGESIZE))

@@ -30,7 +30,9 @@ Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall c
   if (!handles_.contains(handle)) handles_[handle] = std::make_shared<HandleState>();
   const std::shared_ptr<HandleState> state = handles_[handle];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  if (state->outdated_positions.empty() && LosesPositionOnLocalFilesystems(call)) co_return false;
+  call.is_likely_explicit =
+      state->outdated_positions.empty() && LosesPositionOnLocalFilesystems(call);
+  if (call.is_likely_explicit && !call.is_write) co_return false;
   const uint64_t end = call.offset + call.size;
   const auto refused = state->refused_ranges.extract(call.thread_id);
   PositionHint hint;

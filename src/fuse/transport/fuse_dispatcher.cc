@@ -71,6 +71,9 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   const auto entry = running_.emplace_hint(running_.end(), ++last_request_number_,
                                            RunningRequest{.request = request.get()});
   const size_t write_size = request->extras().is_spilled ? 0 : request->extras().write_data.size();
+  if (request->extras().opcode == FUSE_READ || request->extras().is_direct_write) {
+    transfers_.emplace(entry->first, &entry->second);
+  }
   context_.write_intake.BeginWrite(write_size);
   if (request->extras().opcode == FUSE_WRITE || NeedsCallerCheck(*request)) StartRequestScan();
   if (request->extras().opcode == FUSE_FLUSH) StartReadaheadTimeouts(*request);
@@ -87,6 +90,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   request->ReplyErrno(status.ToErrno());
   on_reply_();
   context_.write_intake.EndWrite(write_size);
+  transfers_.erase(entry->first);
   running_.erase(entry);
 }
 
@@ -96,9 +100,9 @@ std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_n
   FuseRequest& flush = *running_.at(flush_number).request;
   std::vector<FuseRequest*> writes;
   if (flush.extras().opcode != FUSE_FLUSH || flush.IsAnswered()) return writes;
-  for (const auto& [request_number, running] : running_) {
-    if (request_number == flush_number) break;
-    FuseRequest& write = *running.request;
+  for (const auto& [request_number, running] : transfers_) {
+    if (request_number > flush_number) break;
+    FuseRequest& write = *running->request;
     if (write.extras().is_direct_write && write.extras().writer_id == 0 && !write.IsAnswered() &&
         write.node() == flush.node() && write.extras().lock_owner == flush.extras().lock_owner) {
       writes.push_back(&write);
@@ -109,9 +113,9 @@ std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_n
 
 // The kernel sends RELEASE, which ends a flock and the ownership, only after the file's readahead.
 void FuseDispatcher::StartReadaheadTimeouts(const FuseRequest& flush) {
-  for (auto& [request_number, running] : running_) {
-    if (running.request->extras().is_readahead && running.request->HasSameHandles(flush) &&
-        !std::exchange(running.has_timeout, true)) {
+  for (const auto& [request_number, running] : transfers_) {
+    if (running->request->extras().is_readahead && running->request->HasSameHandles(flush) &&
+        !std::exchange(running->has_timeout, true)) {
       tasks_.Spawn(ExpireReadahead(request_number));
     }
   }

@@ -61,7 +61,8 @@ class FuseDispatcher {
   bool is_scan_pending_ = false;
   uint64_t last_request_number_ = 0;
   std::map<uint64_t, RunningRequest> running_;
-  std::set<pid_t> dying_writers_;  // Their further direct writes are refused.
+  std::map<uint64_t, RunningRequest*> transfers_;  // The reads and direct writes of `running_`.
+  std::set<pid_t> dying_writers_;                  // Their further direct writes are refused.
   TaskScope tasks_;
 };
 
