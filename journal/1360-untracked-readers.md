@@ -52,3 +52,5 @@ One run each on 4 cores of a very busy machine, with three nodes on those cores 
 - The writer's host no longer has the written pages cached.
 - The sole writer now has the limit of every direct descriptor: its write detaches a page that an `O_DIRECT` read into a shared mapping of the same file has pinned.
   It had that limit up to Linux 6.11. The kernel drops the page before it sends a request, so the mount cannot prevent that.
+  A cached writer had it too, but only for a write that waits: on f91fa960, `test_a_sole_writer_keeps_a_direct_read_into_a_mapping_of_its_page`
+  loses the bytes when a slow link throttles the writer. So the same program could lose them before, and now needs no throttling for it.

@@ -11,8 +11,6 @@ import pytest
 
 from harness.posix import open_descriptor
 
-pytestmark = pytest.mark.kernel
-
 LINE = b"x" * 99 + b"\n"
 
 
@@ -30,6 +28,7 @@ def starve_a_thread():
         yield
 
 
+@pytest.mark.kernel
 def test_a_starved_thread_does_not_delay_growth_beside_a_reader(mounts):
     """That thread needs about 6 s for the 10 ms of CPU time that would prove it harmless."""
     path = mounts[0] / "log"
@@ -44,6 +43,7 @@ def test_a_starved_thread_does_not_delay_growth_beside_a_reader(mounts):
     assert sorted(durations)[2] < 2
 
 
+@pytest.mark.kernel
 def test_sendfile_of_new_threads_beside_a_sole_writer_returns_no_zeros(mounts):
     path = mounts[0] / "log"
     results = []
