@@ -123,6 +123,7 @@ Task<std::vector<WriteChunker::Piece>> WriteChunker::SplitRange(uint64_t offset,
     if (piece.IsHole()) continue;
     pieces.back().chunk = new_chunks.emplace_back(
         MakePendingChunk({piece.hash, static_cast<uint32_t>(piece.length)}, std::move(piece.data)));
+    pieces.back().chunk->file_offset = offset + piece.offset;
   }
   co_return pieces;
 }

@@ -16,9 +16,10 @@ constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kStallCheckInterval = 250ms;
-// A batch may wait on the nodes for a millisecond for each this many bytes, so that the wait is
-// small beside the time that its writer needed.
+// A batch may wait on the nodes for a millisecond for each this many bytes of it, and of what
+// precedes it in each of its files. So a file's visibility is late in proportion to its size.
 constexpr uint64_t kBatchBytesPerDelayMs = 64 * kKiB;
+constexpr uint64_t kFileBytesPerDelayMs = 256 * kKiB;
 constexpr uint64_t kMaxBatchDelayMs = 128;
 constexpr Duration kUploadRateWindow = 250ms;
 constexpr uint64_t kMinDelayedBatchBytes = 1 * kMiB;
@@ -155,12 +156,17 @@ Task<> ChunkPusher::WaitUntilBlocked(const PendingChunkList& chunks) {
 
 uint32_t ChunkPusher::SelectMaxDelay(const PendingChunkList& chunks) const {
   uint64_t byte_count = 0;
-  for (const auto& chunk : chunks) byte_count += chunk->descriptor.size;
+  uint64_t min_file_offset = UINT64_MAX;
+  for (const auto& chunk : chunks) {
+    byte_count += chunk->descriptor.size;
+    min_file_offset = std::min(min_file_offset, chunk->file_offset);
+  }
   if (byte_count < kMinDelayedBatchBytes || GetTime() < waiter_time_ + kWaiterRetention) return 0;
   // The delayed bytes of a fast writer must leave most of the upload window to the others.
   const uint64_t window_ms = max_in_flight_bytes_ * (kUploadRateWindow / 1ms) /
                              std::max<uint64_t>(uploaded_bytes_.GetSum(GetTime()), 1);
-  return std::min({byte_count / kBatchBytesPerDelayMs, window_ms / 2, kMaxBatchDelayMs});
+  return std::min({byte_count / kBatchBytesPerDelayMs, min_file_offset / kFileBytesPerDelayMs,
+                   window_ms / 2, kMaxBatchDelayMs});
 }
 
 Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks, Permits& permits) {

@@ -25,6 +25,7 @@ struct PendingChunk {
   PendingChunkState state = PendingChunkState::kPushing;
   BufferList data;  // Dropped once it is stored, and possibly once it is journaled.
   TimePoint push_time = kNoDeadline;  // When it was handed to its ShardPipeline.
+  uint64_t file_offset = 0;           // 0 if unknown, as in a replay.
   std::optional<JournalChunkLocation> location;
   // The Prepare is released when all of its chunks are destroyed.
   std::shared_ptr<void> prepare_guard;
