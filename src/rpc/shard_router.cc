@@ -42,7 +42,7 @@ class CachingShardRouter final : public ShardRouter {
     const auto map = GetShardMap();
     const ShardInfo* info = map->FindShard(shard);
     const MutexLock lock(mutex_);
-    if (info == nullptr) return last_retry_time_;
+    if (!shard || info == nullptr) return last_retry_time_;
     TimePoint retry_time = routes_[shard].retry_time;
     for (const NodeId node : info->nodes) {
       if (const auto failure = failure_times_.find(node); failure != failure_times_.end())
