@@ -13,7 +13,7 @@ It reads ranges, so shards may differ in size. Splits belong in `RebalanceShards
 |---|---|---|---|
 | Growth from 3 to 24 nodes: fullest node to mean | 1.41, with 6 empty nodes | 1.08 | Not run |
 | A 13th node joins a full pool: its share gained | 21% | 100% | 80% |
-| Four nodes three times as large: MiB until the first `ENOSPC`, to an equal pool's | MIXED | Not run |
+| Four nodes three times as large: MiB until the first `ENOSPC`, to an equal pool's | 92% | 98% | 60% |
 | Nodes that receive a dead node's chunks, of 11 | 6 | 11 | Not run |
 
 So weights alone miss the targets at the default count, and splits are needed. Filling through `ENOSPC` hides the problem of mixed disks: the earlier code then reached 98% with 104 shards, because full nodes gave replicas away.

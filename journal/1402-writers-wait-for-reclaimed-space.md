@@ -8,7 +8,7 @@ that is 90% full, with 95 MiB free. The machine was busy.
 | Rate | Refusals before | After |
 |---|---|---|
 | 6 MiB/s | 0 in 50 s | Not run |
-| 20 MiB/s | 154 and 182 | 0, with 724 MiB replaced |
+| 20 MiB/s | 154 and 182 | 0, with 571 MiB replaced; also 0 with a limit of 20 s |
 
 **Decision.** A node's space report says whether it is compacting, or has deleted a chunk in the last 10 s. If that holds for all full nodes of a shard, the reply to an Offer says so, and the host delays new writes for up to 8 s.
 Journaled data still commits into the reserve, so visibility does not suffer. A pool that is full of live data refuses after one round trip.

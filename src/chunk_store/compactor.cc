@@ -36,6 +36,18 @@ double SelectMaxLiveFraction(const ChunkSpace& space, bool is_urgent) {
                    available_percent / kLowSpacePercent);
 }
 
+// Puts the emptiest first, and leaves most of a large drain to later passes.
+void OrderDueContainers(std::vector<ContainerSummary>& due) {
+  std::ranges::sort(due, {}, [](const ContainerSummary& container) {
+    return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
+  });
+  uint64_t drained_bytes = 0;
+  std::erase_if(due, [&](const ContainerSummary& container) {
+    return container.must_move &&
+           std::exchange(drained_bytes, drained_bytes + container.size) >= kMaxDrainedBytesPerPass;
+  });
+}
+
 // Returns the readable ones of the shard's chunks that are still in `container`.
 Task<std::vector<LocatedChunk>> ReadLiveCopies(ChunkShard& shard, ContainerId container,
                                                std::vector<ChunkHash> hashes) {
@@ -149,14 +161,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
   const bool is_nearly_full = IsNearlyFull(space);
 
-  for (const ContainerSummary& container : node_.containers.ListContainers()) {
-    if (!container.is_pinned || !(is_urgent || is_nearly_full || container.must_move) ||
-        !IsDue(container, max_live_fraction)) {
-      continue;
-    }
-    node_.ingest_writers.SealContainer(container.id);
-    node_.background_writers.SealContainer(container.id);
-  }
+  SealDueContainers(max_live_fraction, /*only_draining=*/!is_urgent && !is_nearly_full);
   std::vector<ContainerSummary> unverified = node_.containers.ListContainers();
   std::erase_if(unverified, [&](const ContainerSummary& container) {
     return container.is_pinned || verifier_.IsVerified(container.id) ||
@@ -179,14 +184,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
            !IsDue(container, max_live_fraction);
   });
   if (!is_urgent && !is_nearly_full) co_await DeferUntilNextSweep(due);
-  std::ranges::sort(due, {}, [](const ContainerSummary& container) {
-    return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
-  });
-  uint64_t drained_bytes = 0;
-  std::erase_if(due, [&](const ContainerSummary& container) {
-    return container.must_move &&
-           std::exchange(drained_bytes, drained_bytes + container.size) >= kMaxDrainedBytesPerPass;
-  });
+  OrderDueContainers(due);
   has_due_containers_ = !due.empty();
   const absl::Cleanup end_pass = [this] { has_due_containers_ = false; };
   // Each removal costs a flush of the key-value store, so it waits for a part of the free space.
@@ -219,6 +217,17 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
       ErrorCode::kUnavailable,
       "{} containers with garbage could not be compacted; run it again, and see the node's log",
       remaining_count);
+}
+
+void ContainerCompactor::SealDueContainers(double max_live_fraction, bool only_draining) {
+  for (const ContainerSummary& container : node_.containers.ListContainers()) {
+    if (!container.is_pinned || (only_draining && !container.must_move) ||
+        !IsDue(container, max_live_fraction)) {
+      continue;
+    }
+    node_.ingest_writers.SealContainer(container.id);
+    node_.background_writers.SealContainer(container.id);
+  }
 }
 
 bool ContainerCompactor::IsReclaiming() {

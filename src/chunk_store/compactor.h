@@ -41,6 +41,7 @@ class ContainerCompactor {
   Semaphore& GetPassMutex() { return mutex_; }
 
  private:
+  void SealDueContainers(double max_live_fraction, bool only_draining);
   void RecordDeletions();
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
   Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);

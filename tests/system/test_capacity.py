@@ -161,3 +161,23 @@ def test_a_slow_removal_shows_what_it_has_left(start_cluster):
     wait_until(lambda: cluster.get_status()["remaining_move_seconds"])
     assert 0 < cluster.get_status()["remaining_move_bytes"] < stored_bytes
     assert "left to copy" in cluster.run_admin("status", check=False).stdout
+
+
+def test_an_erasure_coded_pool_counts_fragments_and_follows_capacities(start_cluster):
+    options = {"erasure_code": "4+2", "experimental": True, "node_capacity": "100MiB"}
+    cluster = start_cluster(nodes=9, chunk_shards=30, **options)
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["capacity_bytes"] == pytest.approx(900 * MIB / 1.5, rel=0.01)
+    files = Files(cluster)
+    for _ in range(24):
+        files.add_file()
+
+    set_capacity(cluster, "node-0", 40)
+    wait_until(lambda: cluster.get_status()["usable_bytes"] > 750 * MIB, timeout=60)
+    cluster.wait_until_healthy()
+    cluster.assert_consistent()
+    status = cluster.get_status()
+    assert status["under_replicated_chunk_count"] == 0
+    small, *others = (node["stored_bytes"] for node in status["nodes"])
+    assert small < 0.5 * min(others)
+    files.verify()

@@ -10,6 +10,8 @@ namespace {
 
 using testing::HasSubstr;
 
+double ConvertToGibibytes(uint64_t byte_count) { return static_cast<double>(byte_count) / kGiB; }
+
 ShardMap CreateBalancedMap(const PoolLayout& layout, const std::vector<double>& sizes) {
   ShardMap map = *CreateInitialShardMap(layout);
   SetCapacities(map, sizes);
@@ -28,13 +30,13 @@ double GetFillFraction(const ShardMap& map, const NodeReports& reports) {
 TEST(PoolCapacityTest, StrandedSpaceNamesARackOnlyIfRacksCauseIt) {
   ShardMap map = CreateBalancedMap(CreateLayout(12, 3), {1, 1, 3});
   PoolCapacity capacity = ComputePoolCapacity(map, CreateReports(map, 0));
-  EXPECT_NEAR(capacity.usable_bytes / kGiB, 12'000, 10);
-  EXPECT_NEAR(capacity.stranded_bytes / kGiB, 8'000, 10);
+  EXPECT_NEAR(ConvertToGibibytes(capacity.usable_bytes), 12'000, 10);
+  EXPECT_NEAR(ConvertToGibibytes(capacity.stranded_bytes), 8'000, 10);
   EXPECT_THAT(capacity.limiting_rack, testing::AnyOf("rack1", "rack2"));
 
   map = CreateBalancedMap(CreateLayout(12, 4), {1, 1, 3});
   capacity = ComputePoolCapacity(map, CreateReports(map, 0));
-  EXPECT_NEAR(capacity.usable_bytes / kGiB, 18'000, 10);
+  EXPECT_NEAR(ConvertToGibibytes(capacity.usable_bytes), 18'000, 10);
   EXPECT_TRUE(capacity.limiting_node);
   EXPECT_EQ(capacity.limiting_rack, "");
 }
@@ -92,7 +94,7 @@ TEST(MoveForecastTest, IncludesTheMovesThatHaveNotStarted) {
   reports[NodeId{13}].repair_bytes_per_second = kGiB;
   const MoveForecast forecast =
       ForecastMoves(PlanReplicaMoves(map, CreateConditions(map)), reports);
-  EXPECT_NEAR(forecast.remaining_bytes / kGiB, 300, 2);
+  EXPECT_NEAR(ConvertToGibibytes(forecast.remaining_bytes), 300, 2);
   EXPECT_NEAR(forecast.remaining_time.value_or(0s) / 1s, 300, 2);
 }
 
