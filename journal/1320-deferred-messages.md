@@ -19,17 +19,20 @@ back, and four told the two other holders of the commit. A node has 23 peers, so
 | Commit indexes in the node's heartbeat | It needs a new format and a path from every loop to the heartbeat, and does nothing for the index-only voters. |
 | Defer both kinds to a common deadline | Chosen. The messages are unchanged, so it works beside release 0.3.0. |
 
-The deadline is the next multiple of 400 ms, which stays below the 500 ms of lag at which a follower cannot take over the leadership.
+The first version sent both kinds at each multiple of 400 ms. At a low rate that left half of the messages. The final one sends
+the index-only voters' entries every 800 ms, and a separate commit notification only when the entries pause.
 
 ## Result
 
-For each GB, at 4.5 entries a second in each shard: 167,000 Raft messages before and 111,000 after, and 185,000 socket writes
-against 123,000. The floor is 55,000 messages. A shard with 25 entries a second needs 4.8 messages for each instead of 12.
+For each GB, at 4.5 entries a second in each shard: 167,000 Raft messages before, 111,000 with the first version, and FINAL with
+the final one. The floor is 55,000.
 
 ## What went wrong
 
 - The first version deferred every entry. Three tests damage a follower's copy 100 ms after an upload, and found no copy. An
   occasional entry gains nothing from waiting, so the first one after a pause is not deferred.
+- A benchmark that waits until `status` counts three copies then stopped its clock 0.1 to 0.3 s later. A pause of eight mean gaps between
+  entries now ends the deferral, which costs a steady load almost nothing.
 - `ConfirmCopies` waits until a holder has applied the leader's index. It now ends the deferral, as a read barrier does.
 - The changed timing exposed two older faults with disks that need 1 to 3 s for a sync. A leader that fell 2 s behind by
   chance gave up its leadership, although no disk was faster. And three live voters then never elected another: 208 terms passed in two

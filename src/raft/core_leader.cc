@@ -260,7 +260,7 @@ void RaftCore::RunLeaderTick() {
     if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
     if (IsSilent(node, progress)) {
       if (progress.mode == ReplicationMode::kStreaming) StartProbing(progress, progress.next_index);
-    } else if (progress.sent_commit_index < due_index ||
+    } else if (progress.sent_commit_index < std::min(commit_index_, deferral_.announced_index()) ||
                (now >= progress.next_probe_time &&
                 (progress.match_index < due_index || !HasAcknowledgedRequests(node, progress)))) {
       // A request with due entries announces the commit index too.

@@ -328,12 +328,27 @@ TEST_F(RaftFiveVoterTest, DefersMessagesThatNoCommitNeeds) {
     cluster_.RunFor(kRaftTickInterval);
   }
   cluster_.RunFor(RaftDeferral::kInterval);
-  // An entry takes a request and a response for two followers, and an interval for all four.
+  // An entry takes a request and a response for two followers, and an interval for the other two.
+  // The first and the last entry are announced to all four.
   EXPECT_LE(cluster_.counters().message_count - initial_count,
-            (4 * kEntryCount) + (8 * (2 + (kDuration / RaftDeferral::kInterval))));
+            (4 * kEntryCount) + (4 * (1 + (kDuration / RaftDeferral::kInterval))) + 16);
   for (uint32_t node = 2; node <= 5; ++node)
     EXPECT_TRUE(cluster_.HasApplied(node, cluster_.GetCommittedIndex())) << node;
   EXPECT_TRUE(cluster_.GetCore(1).IsQuiescent());
+}
+
+TEST_F(RaftFiveVoterTest, EndOfABurstEndsTheDeferral) {
+  cluster_.SetIndexOnlyVoters(MakeNodeIds({4, 5}));
+  // The bursts end at different phases of the interval.
+  for (int burst = 0; burst < 4; ++burst) {
+    cluster_.RunFor(2s);
+    uint64_t index = 0;
+    for (int count = 0; count < 20; ++count) index = cluster_.ProposeCommand(1, true);
+    cluster_.DrainEvents();
+    EXPECT_FALSE(cluster_.HasApplied(5, index));
+    cluster_.RunFor(2 * kRaftTickInterval);
+    for (uint32_t node = 2; node <= 5; ++node) EXPECT_TRUE(cluster_.HasApplied(node, index));
+  }
 }
 
 TEST_F(RaftFiveVoterTest, ReadBarrierAndEntryLimitEndTheDeferral) {
