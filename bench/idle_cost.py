@@ -13,7 +13,7 @@ from local_cluster import start_cluster
 from node_cost import CostMeter
 
 # A started node monitors all others until 5 s after its replicas have recovered.
-SETTLING_SECONDS = 7
+SETTLING_SECONDS = 12
 
 
 def main() -> None:

@@ -307,8 +307,8 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     peer.map_version = request.map_version;
     peer.delayed_heartbeat_count = 0;
     peer.round_trip_interval_count = sequence_ - request.echoed_sequence;
-    if (request.expects_heartbeats.value_or(false))
-      peer.request_interval_count = kRetentionIntervalCount;
+    peer.request_interval_count =
+        request.expects_heartbeats.value_or(false) ? kRetentionIntervalCount : 0;
     const bool was_alive = std::exchange(peer.is_alive, true);
     if (!was_alive) ++alive_count_;
     // A peer that has returned allows an election, unless the link of this node is congested.
