@@ -24,7 +24,7 @@ the index-only voters' entries every 800 ms, and a separate commit notification 
 
 ## Result
 
-For each GB, at 4.5 entries a second in each shard: 167,000 Raft messages before, 111,000 with the first version, and FINAL with
+For each GB, at 4.5 entries a second in each shard: 167,000 Raft messages before, 111,000 with the first version, and 73,000 with
 the final one. The floor is 55,000.
 
 ## What went wrong

@@ -30,5 +30,11 @@ link is therefore relayed about 0.2 s later, and small pools keep the confirmati
 
 ## Result
 
-`bench/idle_cost.py`, 96 nodes on four cores of a busy machine, one run each: 2.80 cores before and 1.36 after. With 768 chunk shards, where a
+`bench/idle_cost.py`, 96 nodes on four cores of a busy machine, alternating: 2.76 and 2.99 cores before, 0.98 and 0.98 after.
+
+An idle 32-core machine gave 5.03 (4.90–5.04) and 4.45 (4.37–4.48), but 7 s after the start. A started pool then kept the full
+mesh for 10 s: 5 s after its last query, and 5 s more after its last request. The second period now ends with the first heartbeat that
+makes no request, and the benchmark waits 12 s. That is the likely cause; the idle machine was not measured again.
+
+With 768 chunk shards, where a
 node is linked to more than half of the others, the choice of peers alone removed a third of the heartbeats.

@@ -15,7 +15,7 @@ stepped over the older versions of the page (8), decoded up to 64 runs (11) and 
 ## Result
 
 One alternating pair on a busy machine gave 106 µs before and 83 after, for 16,384 overwrites of a 256 MiB file with an fsync after
-each 1,024. The target of 0.35 is missed. `ReplaceExtents` is still half of the profile: 28 points for the cursor, 10 for decoding and 9 for
+each 1,024. `bench/node_cost.py` on an idle machine gave 111 (106–113) and 85 (80–86), with the changes of 1320 to 1323. The target of 0.35 is missed. `ReplaceExtents` is still half of the profile: 28 points for the cursor, 10 for decoding and 9 for
 encoding. A record had about 1.3 ranges in each page, and in a large image it would have one.
 
 Reaching the target needs a file map that does not rewrite 3 KB for one extent, such as small delta rows that are merged into
