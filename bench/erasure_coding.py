@@ -130,7 +130,7 @@ def measure_cached_index(workload: Workload) -> Report:
 def measure_uncached_index(workload: Workload) -> Report:
     """Nodes with little memory keep their chunk tables in runs."""
     for index in range(12):
-        workload.cluster.set_option(f"node-{index}", "node.memory", "16MiB")
+        workload.cluster.set_option(f"node-{index}", "node.memory", "64MiB")
     workload.restart_processes("node-*")
     workload.measure_writes()
     report = {}

@@ -103,8 +103,9 @@ def measure_phase(cluster: LocalCluster, seconds: int) -> Report:
 
 def measure_fault(fault: str, arguments: argparse.Namespace) -> Report:
     """Gives each figure for the healthy pool, the fault's start, and the time after that."""
-    flags = (f"--nodes={arguments.nodes}", "--racks=3", "--hosts=9", "--fault-injection")
-    with start_cluster(arguments.directory, *flags, "--journal-size=256MiB") as cluster:
+    flags = [f"--nodes={arguments.nodes}", "--racks=3", "--hosts=9", "--fault-injection"]
+    flags += ["--journal-size=256MiB", *arguments.cluster_flags]
+    with start_cluster(arguments.directory, *flags) as cluster:
         phases = [measure_phase(cluster, arguments.seconds)]
         with FAULTS[fault](cluster):
             phases += [measure_phase(cluster, arguments.seconds) for _ in range(2)]
@@ -120,6 +121,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--seconds", type=int, default=4, help="of writing in each phase")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("cluster_flags", nargs="*", help="after --: flags of `cluster up`")
     arguments = parser.parse_args()
     for fault in arguments.faults:
         print(fault, json.dumps(measure_fault(fault, arguments), separators=(",", ":")), flush=True)

@@ -10,6 +10,7 @@ namespace {
 // The last members are late once they take this many times as long as the others.
 constexpr int kLateMemberFactor = 4;
 constexpr Duration kMinLateMemberDelay = 300ms;
+constexpr Duration kMinLateConversionDelay = 10s;  // No writer waits for a conversion.
 constexpr Duration kMemberWaitInterval = 50ms;
 
 // The PutRecords calls of one batch, which continue after it is abandoned.
@@ -35,7 +36,7 @@ Task<Status> BatchWriter::CommitBatch(StoreChunksCommand command, BufferList chu
   IndexRecordsCommand entry{.is_conversion = is_conversion, .store = std::move(command)};
   while (true) {
     HIVEFS_CO_TRY(shard_.replica.CheckLeader());
-    if (is_conversion && !members_.AreAllUsable()) {
+    if (is_conversion && !members_.AreAllUsable(/*accepts_marked_members=*/true)) {
       co_return MakeError(ErrorCode::kUnavailable, "a member of shard {} cannot take fragments",
                           shard_.id);
     }
@@ -48,7 +49,8 @@ Task<Result<bool>> BatchWriter::AttemptBatch(IndexRecordsCommand& command,
                                              const BufferList& chunk_bytes) {
   const std::shared_ptr<const ShardMap> map = shard_.node.router.GetShardMap();
   const ErasureCode code = GetErasureCode(*map);
-  const MemberStates states = members_.GetMemberStates(*map);
+  MemberStates states = members_.GetMemberStates(*map);
+  if (command.is_conversion) states.usable_positions = states.responsive_positions;
   if (std::cmp_less(std::popcount(states.responsive_positions), GetCopyCount(code))) {
     co_await SleepFor(kMemberWaitInterval);
     co_return false;
@@ -65,7 +67,7 @@ Task<Result<bool>> BatchWriter::AttemptBatch(IndexRecordsCommand& command,
   };
   PositionRecords records = HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorkerIfLarge(
       GetTotalSize(chunk_bytes), std::move(make_records)));
-  const bool are_synced = co_await DistributeRecords(*map, batch_id, std::move(records));
+  const bool are_synced = co_await DistributeRecords(*map, command, std::move(records));
   // Another leader may have moved the fence past this batch.
   if (!are_synced || leadership_count != leadership_count_ || !ArePositionsUnchanged(*map))
     co_return false;
@@ -79,7 +81,7 @@ Task<Result<bool>> BatchWriter::AttemptBatch(IndexRecordsCommand& command,
   co_return true;
 }
 
-Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, uint64_t batch_id,
+Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, const IndexRecordsCommand& command,
                                           PositionRecords records) {
   const std::span<const NodeId> nodes = GetPositions(map, shard_.id);
   const ErasureCode code = GetErasureCode(map);
@@ -88,14 +90,14 @@ Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, uint64_t batch_id
   for (uint32_t position = 0; position < nodes.size(); ++position) {
     if (records[position].empty()) continue;
     calls->pending_positions |= 1U << position;
-    scope_.Spawn(
-        [this, calls, position, node = *map.FindNode(nodes[position]),
-         request = PutRecordsRequest{batch_id, std::move(records[position])}]() mutable -> Task<> {
-          const Status status = co_await members_.PutRecords(std::move(node), std::move(request));
-          calls->pending_positions &= ~(1U << position);
-          calls->has_failed |= !status.ok();
-          calls->call_ended.NotifyAll();
-        });
+    scope_.Spawn([this, calls, position, node = *map.FindNode(nodes[position]),
+                  request = PutRecordsRequest{command.batch_id,
+                                              std::move(records[position])}]() mutable -> Task<> {
+      const Status status = co_await members_.PutRecords(std::move(node), std::move(request));
+      calls->pending_positions &= ~(1U << position);
+      calls->has_failed |= !status.ok();
+      calls->call_ended.NotifyAll();
+    });
   }
   const auto wait_for_calls = [&](uint32_t max_pending_count) -> Task<> {
     while (!calls->has_failed &&
@@ -106,7 +108,8 @@ Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, uint64_t batch_id
   // While more members are pending, the pool is overloaded, and whole copies would add to the load.
   co_await wait_for_calls(code.parity_count);
   const Duration delay =
-      std::max(kMinLateMemberDelay, (kLateMemberFactor - 1) * (GetTime() - start_time));
+      std::max(command.is_conversion ? kMinLateConversionDelay : kMinLateMemberDelay,
+               (kLateMemberFactor - 1) * (GetTime() - start_time));
   while (!co_await AwaitFor(delay, wait_for_calls(0))) {
     const uint32_t other_positions =
         members_.GetMemberStates(map).responsive_positions & ~calls->pending_positions;

@@ -20,8 +20,8 @@ class BatchWriter {
 
   void StartLeading();
   // Makes verified chunks durable and indexes them. `chunk_bytes` has one segment for each. It
-  // retries with other members while this replica leads. A conversion instead fails with
-  // kUnavailable if a member is unusable.
+  // retries with other members while this replica leads. A conversion also uses the members that
+  // are marked as slow, and fails with kUnavailable if one is not responsive.
   Task<Status> CommitBatch(StoreChunksCommand command, BufferList chunk_bytes, bool is_conversion);
   // Lets the members release the records of abandoned batches, or with `covers_all_batches` those
   // of all closed batches. It proposes nothing if the fence has passed them.
@@ -33,7 +33,8 @@ class BatchWriter {
   // Returns false if the batch was abandoned before its entry was proposed.
   Task<Result<bool>> AttemptBatch(IndexRecordsCommand& command, const BufferList& chunk_bytes);
   // Returns true once all members have synced their records, and false if one fails or is late.
-  Task<bool> DistributeRecords(const ShardMap& map, uint64_t batch_id, PositionRecords records);
+  Task<bool> DistributeRecords(const ShardMap& map, const IndexRecordsCommand& command,
+                               PositionRecords records);
   // False if a member may have lost its position, and with it its staged records, since `map`.
   bool ArePositionsUnchanged(const ShardMap& map);
   uint64_t GetFence() const;

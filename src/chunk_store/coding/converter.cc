@@ -27,8 +27,8 @@ uint64_t ChunkConverter::GetUnconvertedCount() const {
 
 Task<> ChunkConverter::ConvertInBackground() {
   // The target of a move repairs first, since whole copies already have their full redundancy.
-  if (GetUnconvertedCount() == 0 || !members_.AreAllUsable() || GetTime() < next_pass_time_ ||
-      !shard_.GetShardInfo().leaving_nodes.empty()) {
+  if (GetUnconvertedCount() == 0 || !members_.AreAllUsable(/*accepts_marked_members=*/false) ||
+      GetTime() < next_pass_time_ || !shard_.GetShardInfo().leaving_nodes.empty()) {
     co_return;
   }
   const TimePoint start_time = GetTime();
@@ -73,9 +73,10 @@ Task<Status> ChunkConverter::RunPass() {
 }
 
 Task<Status> ChunkConverter::ConvertChunks(std::vector<ChunkHash> hashes) {
-  if (!members_.AreAllUsable()) {
+  // A slow mark outlasts its cause, and repair also uses a slow node when it is urgent.
+  if (!members_.AreAllUsable(/*accepts_marked_members=*/urgent_pass_count_ > 0)) {
     co_return MakeError(ErrorCode::kUnavailable,
-                        "{} chunks keep whole copies while a member is silent, slow or unwritable",
+                        "{} chunks keep whole copies while a member is silent or unwritable",
                         GetUnconvertedCount());
   }
   // The fragments add to the used space until compaction has removed the copies.

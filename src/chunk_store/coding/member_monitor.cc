@@ -31,10 +31,12 @@ MemberStates MemberMonitor::GetMemberStates(const ShardMap& map) {
   return states;
 }
 
-bool MemberMonitor::AreAllUsable() {
+bool MemberMonitor::AreAllUsable(bool accepts_marked_members) {
   const std::shared_ptr<const ShardMap> map = shard_.node.router.GetShardMap();
-  return std::popcount(GetMemberStates(*map).usable_positions) ==
-         std::ssize(GetPositions(*map, shard_.id));
+  const MemberStates states = GetMemberStates(*map);
+  return std::popcount(accepts_marked_members
+                           ? states.responsive_positions
+                           : states.usable_positions) == std::ssize(GetPositions(*map, shard_.id));
 }
 
 Task<Status> MemberMonitor::PutRecords(NodeInfo node, PutRecordsRequest request) {

@@ -19,7 +19,8 @@ class MemberMonitor {
 
   // For the positions of `map`. It also starts a test of each member whose exclusion may end.
   MemberStates GetMemberStates(const ShardMap& map);
-  bool AreAllUsable();
+  // With `accepts_marked_members`, they need only be responsive.
+  bool AreAllUsable(bool accepts_marked_members);
   // A failure excludes the member until a test succeeds.
   Task<Status> PutRecords(NodeInfo node, PutRecordsRequest request);
   // Excludes a member whose call is overdue, until some seconds after all its calls have ended.

@@ -301,12 +301,8 @@ class SeedRun {
   Task<Status> AuditSettledPool() {
     ShardRouter& router = cluster_.router();
     const bool scrubs = event_counts_.contains("fault.bit_flip");
-    // An erasure-coded pool keeps whole copies while a member is marked as slow, or has no space.
-    while (is_erasure_coded_ && std::ranges::any_of((co_await CollectPoolStatus(router)).map.nodes,
-                                                    &NodeInfo::is_slow)) {
-      co_await SleepFor(1s);
-    }
     const SettleOutcome outcome = HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, LogStep));
+    // The conversion of an erasure-coded pool pauses while it is full.
     const bool may_keep_copies = kind_ == SeedKind::kFullPool && !outcome.problems.empty() &&
                                  outcome.problems.front().starts_with("no space to encode");
     const PoolAudit audit = HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, LogStep));
