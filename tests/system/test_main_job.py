@@ -108,6 +108,27 @@ def write_committed_files(cluster, directories, stop_event):
     return hashes, longest_seconds
 
 
+def assert_commits_resume_after_kill(cluster, *nodes):
+    directories = [f"{nodes[0]}-{index}" for index in range(32)]
+    for directory in directories:
+        (cluster.get_mount(0) / directory).mkdir()
+    stop_event = Event()
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_committed_files, cluster, directories, stop_event)
+        try:
+            time.sleep(0.5)
+            cluster.kill(*nodes)
+            time.sleep(3)
+        finally:
+            stop_event.set()
+        hashes, longest_seconds = writer.result()
+    assert longest_seconds < 3
+    assert {path: hash_file(cluster.get_mount(1) / path) for path in hashes} == hashes
+    cluster.start(*nodes)
+    cluster.wait_until_healthy()
+    assert cluster.assert_consistent()["chunk_count"] > 0
+
+
 @pytest.mark.parametrize(
     "node_count, killed_indexes",
     [(3, [0, 1, 2]), pytest.param(24, [0, 13], marks=pytest.mark.large)],
@@ -118,24 +139,12 @@ def test_commits_resume_within_three_seconds_of_a_node_kill(
 ):
     cluster = start_cluster(nodes=node_count)
     for node in (f"node-{index}" for index in killed_indexes):
-        directories = [f"{node}-{index}" for index in range(32)]
-        for directory in directories:
-            (cluster.get_mount(0) / directory).mkdir()
-        stop_event = Event()
-        with ThreadPoolExecutor() as executor:
-            writer = executor.submit(write_committed_files, cluster, directories, stop_event)
-            try:
-                time.sleep(0.5)
-                cluster.kill(node)
-                time.sleep(3)
-            finally:
-                stop_event.set()
-            hashes, longest_seconds = writer.result()
-        assert longest_seconds < 3
-        assert {path: hash_file(cluster.get_mount(1) / path) for path in hashes} == hashes
-        cluster.start(node)
-        cluster.wait_until_healthy()
-        assert cluster.assert_consistent()["chunk_count"] > 0
+        assert_commits_resume_after_kill(cluster, node)
+
+
+def test_coded_commits_resume_within_three_seconds_of_a_rack_loss(start_cluster):
+    cluster = start_cluster(nodes=9, racks=3, erasure_code="4+2", experimental=True)
+    assert_commits_resume_after_kill(cluster, "node-0", "node-3", "node-6")
 
 
 def test_fsynced_data_is_visible_within_ten_seconds_of_a_remount(cluster, mounts):
