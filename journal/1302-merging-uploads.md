@@ -10,7 +10,7 @@ voters, and new data cost 16.4 node CPU s/GB with 768 shards against 8.1 with 6.
 The plan was one entry per 20 ms, and at once on an idle shard. At 1.3 GB/s one of 768 shards gets 23 chunks a second, so on paper that merges 10% of them. Instead:
 
 - **The host states how long an upload may wait**, since only it knows whether anyone does. A batch under 1 MiB may not wait, nor any batch for 2 s
-  after an application has waited for a commit. Otherwise the limit grows with the batch, to 128 ms.
+  after an application has waited for a commit. Otherwise the limit grows with the batch and with its lowest file offset, to 128 ms.
 - **All shards of a node propose at one tick.** Even entries with one chunk then share socket writes and syncs. Nodes have different phases.
   A common phase would look better on one machine, but would load it in bursts.
 - A node that only one host uses defers nothing. At most half of its upload window waits, and the wait does not count as latency (1303).
@@ -45,6 +45,19 @@ the same release.
 
 Merging saves the nodes 8%. **It costs** the hosts 0.25 s/GB, and large files 60 to 80 ms of visibility. The rate of these runs fell by 11%; they last 1.5 s, so the last
 file's wait explains about half of that.
+
+## Small files
+
+The version measured above looked only at the batch's size, and many small files fill a batch too. So the limit now also depends on the file offset.
+Median visibility in ms, with four writers on 6 nodes with 96 shards, on four cores of a busy machine. Each line has its own alternating runs:
+
+| | 256 KiB files: without merging; with | 8 MiB frames: without; with |
+|---|---|---|
+| By batch size | 35, 35, 26, 30; 37, 53, 31, 43 | 107, 98, 87, 86; 151, 138, 143, 152 |
+| And by file offset | 36, 35, 27; 35, 31, 24 | 111, 88, 75; 80, 87, 62 |
+
+That gives up part of the gain for 64 MiB files, whose first batch no longer waits. With 96 shards on those cores, node CPU s/GB were 7.0 without merging, 5.3 by batch size,
+and 5.8 and 5.9 now. A lone writer's median was 18, 7, 13 ms without merging and 15, 16, 11 with it, at a rate 4 to 7% lower. It does wait during the first second after other hosts stop.
 
 ## The miss
 
