@@ -31,10 +31,9 @@ def run_row(corpus, row, *flags):
 
 
 @pytest.mark.parametrize("row", ["images", "toolchains"])
-def test_nodes_store_less_than_hosts_upload(corpus, row):
+def test_hosts_upload_and_nodes_store_a_third_of_the_bytes(corpus, row):
     report = run_row(corpus, row)
-    assert report["stored_bytes"] < 0.8 * report["uploaded_bytes"]
-    assert report["stored_bytes"] < 0.33 * report["distinct_bytes"]
+    assert report["stored_bytes"] <= report["uploaded_bytes"] < 0.33 * report["distinct_bytes"]
 
 
 def test_frames_are_stored_unchanged_in_chunks_of_the_pools_size(corpus):
