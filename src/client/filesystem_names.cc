@@ -170,6 +170,7 @@ Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directo
 
 Task<Status> Filesystem::SyncDirectory(InodeId directory) {
   HostContext& context = BeginOperation().context;
+  HIVEFS_CO_TRY(co_await host_->creator.SyncHiddenFiles());
   const HostInodePointer inode = context.inodes.Find(directory);
   co_return co_await context.pipeline->WaitUntilDurable(inode ? inode->last_name_sequence
                                                               : Sequence{});

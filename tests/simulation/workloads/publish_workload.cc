@@ -24,7 +24,7 @@ class PublishWorkload final : public Workload {
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
       context_.StartApplication(host, "publish", [this, &host](SimulatedMount& mount) {
-        return random_.GenerateBool(0.15) ? Unpublish(mount) : Publish(host, mount);
+        return random_.GenerateBool(0.15) ? Unpublish(host, mount) : Publish(host, mount);
       });
       context_.StartApplication(host, "published_read", [this, &host](SimulatedMount& mount) {
         return ReadPublishedFile(&host, mount);
@@ -56,11 +56,11 @@ class PublishWorkload final : public Workload {
     co_return co_await RecordPublication(content, mount.Rename(temporary_path, path_), &host);
   }
 
-  Task<Status> Unpublish(SimulatedMount& mount) {
+  Task<Status> Unpublish(const SimulatedHost& host, SimulatedMount& mount) {
     const Duration start_time = context_.GetElapsedTime();
     const Status status = co_await RecordPublication("", mount.Remove(path_));
     if (status.ToErrno() != ENOENT) co_return status;
-    CheckObservation(nullptr, "", start_time, context_.GetElapsedTime());
+    CheckObservation(&host, "", start_time, context_.GetElapsedTime());
     co_return Status();
   }
 

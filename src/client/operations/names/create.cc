@@ -79,7 +79,12 @@ Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
   }
   const HostInodePointer inode = context_.ownership.BeginOwnership(*state);
   host_.lost_changes.ForgetLoss(inode->id());
-  if (operation.earlier_record) AddOrderingRecord(*inode);
+  if (operation.earlier_record) {
+    AddOrderingRecord(*inode);
+    // A wait here would let a recall release the file before its handle exists.
+    ++unjournaled_record_count_;
+    scope_.Spawn(JournalOrderingRecord(inode->content));
+  }
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
   const OwnedName name{operation.parent, operation.name};
   if (!inode->directory && !parent->IsOwned()) {
@@ -87,6 +92,19 @@ Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
     inode->owned_name = std::make_unique<OwnedName>(name);
   }
   co_return inode;
+}
+
+Task<> InodeCreator::JournalOrderingRecord(std::shared_ptr<FileContent> content) {
+  // A failure is that of the journal, which also fails SyncDirectory.
+  std::ignore = co_await content->Flush();
+  last_ordering_record_ = std::max(last_ordering_record_, content->GetUncommittedSequence());
+  if (--unjournaled_record_count_ == 0) records_journaled_.NotifyAll();
+}
+
+Task<Status> InodeCreator::SyncHiddenFiles() {
+  if (unjournaled_record_count_ > 0) co_await records_journaled_.Wait();
+  if (last_ordering_record_ <= host_.pipeline->journal().GetSyncedSequence()) co_return Status();
+  co_return co_await host_.pipeline->WaitUntilAllDurable();
 }
 
 Task<Result<InodeId>> InodeCreator::AllocateInodeId(InodeId parent) {

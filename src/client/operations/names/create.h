@@ -18,6 +18,9 @@ class InodeCreator {
                                              bool is_opening, InterruptFlag interrupt,
                                              NameConditions conditions);
 
+  // Makes the names of the hidden new files survive an eviction, which exports only records.
+  Task<Status> SyncHiddenFiles();
+
  private:
   struct SerialRange {
     uint64_t next = 0;
@@ -29,11 +32,17 @@ class InodeCreator {
                                                    uint32_t umask, bool is_opening);
   Task<Result<HostInodePointer>> CreateByRequest(NameChange& change, CreateOperation operation,
                                                  bool is_opening);
+  Task<> JournalOrderingRecord(std::shared_ptr<FileContent> content);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
 
   NameChangeContext& context_;
   HostContext& host_;
   std::map<ShardId, SerialRange> serial_ranges_;
+  // The ordering records of hidden new files.
+  size_t unjournaled_record_count_ = 0;
+  Notifier records_journaled_;
+  Sequence last_ordering_record_;
+  TaskScope scope_;
 };
 
 }  // namespace hivefs

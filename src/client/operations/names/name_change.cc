@@ -89,6 +89,7 @@ Task<Status> RetryOutdatedResolution(std::function<Task<Status>()> start_attempt
 
 Task<Status> NameChange::LockInodes(Operation operation, NameParticipants participants) {
   HIVEFS_CO_TRY(CheckOperation(operation));
+  co_await context_.order.WaitUntilInheritedChangesAreKnown();
   participants_ = std::move(participants);
   co_await guard_.LockInodes(participants_.ListInodeIds());
   co_return Status();
@@ -96,6 +97,7 @@ Task<Status> NameChange::LockInodes(Operation operation, NameParticipants partic
 
 Task<Status> NameChange::LockNames(Operation operation) {
   HIVEFS_CO_TRY(CheckOperation(operation));
+  co_await context_.order.WaitUntilInheritedChangesAreKnown();
   const std::vector<EntryChange> names = ListEntryChanges(operation, {}, {});
   auto& [parent, new_parent, target, replaced] = participants_;
   parent = HIVEFS_CO_TRY(co_await context_.reader.GetKnownDirectory(names.front().directory));

@@ -16,12 +16,19 @@ constexpr size_t kChangeCountPerPush = 64;
 
 void NameOrder::AdoptInheritedChanges() {
   for (const ShardInfo& shard : router_.GetShardMap()->metadata_shards) {
-    RecordDeferredChange(shard.id, GetShard(shard.id).inherited_awaited_record());
+    if (GetShard(shard.id).GetLastSequence() == Sequence{}) continue;
+    ++unregistered_shard_count_;
     scope_.Spawn([this, id = shard.id]() -> Task<> {
-      if (!(co_await pipeline_.WaitUntilRegistered(id)).ok()) co_return;
-      RecordDeferredChange(id, GetShard(id).inherited_awaited_record());
+      if ((co_await pipeline_.WaitUntilRegistered(id)).ok()) {
+        RecordDeferredChange(id, GetShard(id).inherited_awaited_record());
+      }
+      if (--unregistered_shard_count_ == 0) registered_.NotifyAll();
     });
   }
+}
+
+Task<> NameOrder::WaitUntilInheritedChangesAreKnown() {
+  while (unregistered_shard_count_ > 0) co_await registered_.Wait();
 }
 
 void NameOrder::RecordDeferredChange(ShardId shard, Sequence sequence) {

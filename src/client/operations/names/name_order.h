@@ -23,6 +23,8 @@ class NameOrder {
 
   // Adds the deferred changes of earlier mounts.
   void AdoptInheritedChanges();
+  // Waits for the registration with each shard for which an earlier mount has left records.
+  Task<> WaitUntilInheritedChangesAreKnown();
 
   // False for some time after a kOther has waited, so that most such changes need no wait.
   bool MayDefer() const { return GetTime() >= next_deferral_time_ && !pipeline_.IsPoolFull(); }
@@ -50,6 +52,8 @@ class NameOrder {
   MountId mount_;  // Of `deferred_changes_`.
   std::map<ShardId, DeferredChanges> deferred_changes_;
   TimePoint next_deferral_time_;
+  size_t unregistered_shard_count_ = 0;
+  Notifier registered_;
   TaskScope scope_;
 };
 

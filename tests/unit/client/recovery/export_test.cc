@@ -65,6 +65,19 @@ TEST_F(ExportTest, AnEmptyFileThatIsHiddenWithAnEarlyRenameIsExported) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", "content"}}));
 }
 
+TEST_F(ExportTest, AHiddenOpenFileIsExportedAfterASyncOfItsDirectory) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", "content"));
+    HIVEFS_CO_TRY(co_await mount.Rename("/part.tmp", "/part"));
+    HIVEFS_CO_TRY(co_await mount.Open("/marker", O_WRONLY | O_CREAT));
+    co_return co_await mount.filesystem().SyncDirectory(kRootInode);
+  });
+  GetProcess(0).CutPower();
+  EvictHost();
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", "content"}}));
+}
+
 TEST_F(ExportTest, RecordsBelowTheWatermarkOfACloneAreExported) {
   const SimulatedDiskImage image = CopyMountedDisk();
   StopWithSyncedAppend();
