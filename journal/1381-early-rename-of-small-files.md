@@ -26,6 +26,12 @@ Details that the first sketch lacked:
 - An unrelated program would wait at each change beside a steady publisher. After such a wait, the host defers nothing for four times as long.
 - In a full pool a removal does not wait, since the part may need its space. That is the one exception.
 
+A system test of these promises then found two mistakes in the first version:
+
+- A remounted host learned of its hidden part only from the registration, and nothing waited for that. With a 700 ms delay to that one leader, a marker on another
+  shard appeared without the part in 2 of 7 rounds. Changes of names now wait for the registration with each shard that has recovered records.
+- An `fsync` of the directory did not sync the record of a hidden new file that was still open. After a power cut and an eviction, its name was neither in the tree nor exported.
+
 ## Measurements
 
 `bench/host_speed.py`, four hosts at a 2 ms round trip, on 4 cores of a machine with a load average of 60 to 90. One run each.
@@ -37,6 +43,15 @@ Details that the first sketch lacked:
 | `publish-4` | 161 | 255 | 279 |
 | `frames` | 43 | 58 | 55 |
 | Node CPU for each file of `publish-1`, ms | 4.2 | 3.0 | 1.9 |
+
+Three alternating runs against f91fa960, with all changes to the host and the hive up to 1382, at a load average above 70:
+
+| | f91fa960 | Now | Ratio of medians |
+|---|---|---|---|
+| `publish-1`, files/s | 91, 93, 95 | 267, 202, 284 | 2.9 |
+| `publish-4` | 169, 170, 185 | 328, 290, 371 | 1.9 |
+| `frames` | 42, 43, 45 | 63, 42, 69 | 1.5 |
+| Node CPU for each file of `publish-1`, ms | 4.2, 3.6, 4.2 | 1.3, 2.2, 1.2 | 0.31 |
 
 `hot_directory.py --nodes 3 --hosts 48 --mounts 1` on the same 4 cores gave 2,724 files/s, with 0.65 ms of node CPU for each file, of which 0.34 on the leader's node.
 The profile of the nodes' loops is flat: applying entries 35%, and TCP about 15%. RocksDB's reads of directory entries, within that and for lookups, take 13%.

@@ -27,6 +27,14 @@ made 59 files/s. Even `rsync` of a new tree made 92, because it creates director
 | `chown` | 325 | 1,112 | 2,105 |
 | `untar-existing` | 110 | 222 | 571 |
 
+Three later alternating runs against f91fa960, with all other changes:
+
+| | f91fa960 | Now | Ratio of medians |
+|---|---|---|---|
+| `rsync-new` | 100, 90, 108 | 1,144, 923, 1,198 | 11 |
+| `rsync-existing` | 54, 52, 66 | 384, 390, 376 | 7.1 |
+| `chown` | 293, 289, 311 | 1,017, 1,875, 1,954 | 6.4 |
+
 The trees have about 12 files in a directory, so the round trips for each directory decide. `strace` showed two for each in `chown -R`: its files, and then the directory itself.
 `tar` unlinks before it creates, so its first change in each directory was a request. That waited for the previous directory's records, and then suspended the deferring.
 

@@ -126,6 +126,26 @@ TEST_P(NameOrderTest, TheOrderOutlastsARestart) {
   EXPECT_TRUE(IsVisible("/part"));
 }
 
+TEST_P(NameOrderTest, TheOrderHoldsUntilARestartedHostHasRegistered) {
+  PublishFile("/part");
+  CutWriterPower();
+  const NodeId leader = cluster_.router().GetShardMap()->GetMetadataShard(kRootInode).nodes.front();
+  simulator_.fabric().BlockRelays();
+  simulator_.fabric().Partition({GetProcess(0).name()},
+                                {cluster_.nodes()[leader.value - 1].name()});
+  const InodeId far = RunOnHost(1, [&](auto& mount) { return mount.ResolvePath(far_); }).inode;
+  cluster_.hosts()[0].Start();
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    const auto reply =
+        co_await AwaitFor(3s, mount.filesystem().MakeSymlink({}, far, "marker", "x"));
+    EXPECT_FALSE(reply.has_value());
+    co_return Status();
+  });
+  CutWriterPower();
+  EXPECT_FALSE(IsVisible(far_ + "/marker"));
+  EXPECT_FALSE(IsVisible("/part"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, NameOrderTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace
