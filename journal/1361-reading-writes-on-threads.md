@@ -10,7 +10,7 @@ other request waited behind them. In a profile at 80% duplicates, the copy was a
 The loop submits single reads to four threads, and a sequencer on the loop restores the kernel's order. The prototype had threads that
 read until the queue was empty, and a sequencer under a mutex. With single reads, the loop still decides about each message: the limit of
 unanswered writes and the spill apply unchanged, no lock is needed, and the simulator runs the same code. In a third of its kernels
-every request starts overlapping reads, and in another third every write does. The planted bug `dispatch-in-order-of-arrival` removes the sequencer's wait.
+every request starts overlapping reads, and in another third every write does. The planted bug `reorder-overlapping-reads` reverses the order of such messages.
 
 At most six reads are pending, so the buffers add up to 12 MiB.
 
