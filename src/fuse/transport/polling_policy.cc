@@ -9,6 +9,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kNextRequestWait = 150us;
+// The caller of a cached write first copies its next MiB into new pages.
+constexpr Duration kNextWriteWait = 900us;
 // From a request on. It covers a journal sync, a read from the hive, or a computation of the
 // caller.
 constexpr Duration kLongWait = 700us;
@@ -17,15 +19,16 @@ constexpr int kMaxCredit = 4;
 
 }  // namespace
 
-TimePoint PollingPolicy::RecordRequest(TimePoint now) {
-  const bool is_prompt = now < last_reply_time_ + kNextRequestWait;
+TimePoint PollingPolicy::RecordRequest(TimePoint now, bool is_large_write) {
+  const bool is_prompt = now < last_reply_time_ + next_request_wait_;
+  next_request_wait_ = is_large_write ? kNextWriteWait : kNextRequestWait;
   credit_ = std::clamp(credit_ + (is_prompt ? 2 : -1), 0, kMaxCredit);
   return IsPollingUseful(now) ? now + kLongWait : now;
 }
 
 TimePoint PollingPolicy::RecordReply(TimePoint now) {
   last_reply_time_ = now;
-  return IsPollingUseful(now) ? now + kNextRequestWait : now;
+  return IsPollingUseful(now) ? now + next_request_wait_ : now;
 }
 
 bool PollingPolicy::IsPollingUseful(TimePoint now) {

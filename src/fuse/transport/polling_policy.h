@@ -15,7 +15,7 @@ class PollingPolicy {
       : has_idle_processors_(std::move(has_idle_processors)) {}
 
   // Each returns the time until which to poll.
-  TimePoint RecordRequest(TimePoint now);
+  TimePoint RecordRequest(TimePoint now, bool is_large_write = false);
   TimePoint RecordReply(TimePoint now);
 
  private:
@@ -23,6 +23,7 @@ class PollingPolicy {
 
   std::function<bool()> has_idle_processors_;
   TimePoint last_reply_time_;
+  Duration next_request_wait_{};
   int credit_ = 0;  // Rises with each request that polling has found, or would have found.
   bool is_machine_idle_ = false;
   TimePoint next_load_check_time_;
