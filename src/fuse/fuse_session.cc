@@ -127,12 +127,6 @@ Task<> FuseSession::SpillWrite(FuseMessageReader::Message message) {
 
 bool FuseSession::ProcessMessage() {
   std::optional<FuseMessageReader::Message> message = queue_.TakeMessage();
-  const bool may_have_no_successor = !message || message->opcode == FUSE_WRITE;
-  if (may_have_no_successor) {
-    const int e = errno;
-    device_.SendDelayedReplies();
-    errno = e;
-  }
   if (!message) {
     if (errno == EINPROGRESS) return false;
     if (errno == EAGAIN) {
@@ -191,10 +185,7 @@ void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
     names_.RecordRequest({message.opcode, message.thread_id, message.node});
   dispatcher_.SetExtras(std::move(message.extras));
   const fuse_buf buffer{.size = message.bytes.size(), .mem = message.bytes.data()};
-  static const bool is_new = getenv("NEW") != nullptr;
-  device_.AllowDelayedReplies(is_new && (message.opcode == FUSE_FLUSH));
   fuse_session_process_buf(session_.get(), &buffer);
-  device_.AllowDelayedReplies(false);
 }
 
 }  // namespace hivefs

@@ -59,9 +59,6 @@ class FuseDevice {
   // Hints for lower latency. RecordRequest precedes each request whose caller awaits the reply.
   virtual void RecordRequest(uint64_t /*request_id*/, pid_t /*thread_id*/, size_t /*size*/) {}
   virtual void RecordReply() {}
-  // While set, WriteMessage may delay a reply that is only a header, until SendDelayedReplies.
-  virtual void AllowDelayedReplies(bool /*is_allowed*/) {}
-  virtual void SendDelayedReplies() {}
 };
 
 }  // namespace hivefs

@@ -28,8 +28,6 @@ Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
 
 void LinuxFuseDevice::Detach() {
   relay_.Stop();
-  SendDelayedReplies();
-  batcher_.Stop();
   read_threads_.Stop();
   notifier_threads_.Stop();
   access_threads_.Stop();
@@ -61,10 +59,6 @@ ssize_t LinuxFuseDevice::WriteMessage(std::span<const iovec> segments) {
       relay_.RelayReply(descriptor_, header.unique, segments)) {
     return header.len;
   }
-  if (main_loop_.IsCurrent() && may_delay_replies_ && header.len == sizeof(header)) {
-    batcher_.AddReply(descriptor_, header);
-    return header.len;
-  }
   return writev(descriptor_, segments.data(), static_cast<int>(segments.size()));
 }
 
@@ -91,8 +85,7 @@ Future<bool> LinuxFuseDevice::HasRunnableNotification() {
 
 void LinuxFuseDevice::RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) {
   const TimePoint now = GetTime();
-  static const bool is_new = getenv("NEW") != nullptr;
-  const TimePoint deadline = polling_.RecordRequest(now, size >= 256 * kKiB && is_new);
+  const TimePoint deadline = polling_.RecordRequest(now, size);
   LinuxEventLoop::GetCurrent().PollUntil(deadline);
   relay_.RecordRequest(request_id, thread_id,
                        deadline > now && thread_id != 0 && size <= ReplyRelay::kMaxMessageBytes);

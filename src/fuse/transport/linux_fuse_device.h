@@ -8,7 +8,6 @@
 #include "fuse/transport/isolated_thread_pool.h"
 #include "fuse/transport/job_monitor.h"
 #include "fuse/transport/polling_policy.h"
-#include "fuse/transport/reply_batcher.h"
 #include "fuse/transport/reply_relay.h"
 #include "io/descriptor_watcher.h"
 
@@ -40,8 +39,6 @@ class LinuxFuseDevice final : public FuseDevice {
   CallerInspector& GetCallerInspector() override { return caller_inspector_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   void RecordReply() override;
-  void AllowDelayedReplies(bool is_allowed) override { may_delay_replies_ = is_allowed; }
-  void SendDelayedReplies() override { batcher_.SendReplies(descriptor_); }
 
  private:
   const EventLoop& main_loop_ = EventLoop::GetCurrent();
@@ -50,8 +47,6 @@ class LinuxFuseDevice final : public FuseDevice {
   std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
   PollingPolicy polling_;
   ReplyRelay relay_;
-  ReplyBatcher batcher_;
-  bool may_delay_replies_ = false;
   IsolatedThreadPool access_threads_{"fuse-access", 16};  // Detach ends its jobs.
   LinuxNodeAccess node_access_{access_threads_};
   LinuxCallerInspector caller_inspector_{access_threads_};

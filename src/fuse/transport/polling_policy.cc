@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kNextRequestWait = 150us;
 // The caller of a cached write first copies its next MiB into new pages.
 constexpr Duration kNextWriteWait = 900us;
+constexpr size_t kMinLargeWriteBytes = 256 * kKiB;
 // From a request on. It covers a journal sync, a read from the hive, or a computation of the
 // caller.
 constexpr Duration kLongWait = 700us;
@@ -19,9 +20,9 @@ constexpr int kMaxCredit = 4;
 
 }  // namespace
 
-TimePoint PollingPolicy::RecordRequest(TimePoint now, bool is_large_write) {
+TimePoint PollingPolicy::RecordRequest(TimePoint now, size_t size) {
   const bool is_prompt = now < last_reply_time_ + next_request_wait_;
-  next_request_wait_ = is_large_write ? kNextWriteWait : kNextRequestWait;
+  next_request_wait_ = size >= kMinLargeWriteBytes ? kNextWriteWait : kNextRequestWait;
   credit_ = std::clamp(credit_ + (is_prompt ? 2 : -1), 0, kMaxCredit);
   return IsPollingUseful(now) ? now + kLongWait : now;
 }

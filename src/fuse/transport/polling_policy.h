@@ -14,8 +14,8 @@ class PollingPolicy {
   explicit PollingPolicy(std::function<bool()> has_idle_processors)
       : has_idle_processors_(std::move(has_idle_processors)) {}
 
-  // Each returns the time until which to poll.
-  TimePoint RecordRequest(TimePoint now, bool is_large_write = false);
+  // Each returns the time until which to poll. `size` is that of the message.
+  TimePoint RecordRequest(TimePoint now, size_t size);
   TimePoint RecordReply(TimePoint now);
 
  private:

@@ -6,11 +6,11 @@ namespace hivefs {
 namespace {
 
 // Returns whether the policy polls after a series of requests that are `gap` apart.
-bool IsPollingAfterRequests(PollingPolicy& policy, TimePoint& now, Duration gap) {
+bool IsPollingAfterRequests(PollingPolicy& policy, TimePoint& now, Duration gap, size_t size = 80) {
   bool is_polling = false;
   for (int count = 0; count < 1000; ++count) {
     now += gap;
-    policy.RecordRequest(now);
+    policy.RecordRequest(now, size);
     is_polling = policy.RecordReply(now) > now;
   }
   return is_polling;
@@ -25,6 +25,14 @@ TEST(PollingPolicyTest, PollsOnlyForPromptRequestsOnIdleMachine) {
   EXPECT_TRUE(IsPollingAfterRequests(policy, now, 20us));
   is_idle = false;
   EXPECT_FALSE(IsPollingAfterRequests(policy, now, 20us));
+}
+
+TEST(PollingPolicyTest, PollsWhileALargeWriterFillsItsNextPages) {
+  PollingPolicy policy([] { return true; });
+  TimePoint now(1s);
+  EXPECT_FALSE(IsPollingAfterRequests(policy, now, 500us));
+  EXPECT_TRUE(IsPollingAfterRequests(policy, now, 500us, kMiB));
+  EXPECT_FALSE(IsPollingAfterRequests(policy, now, 2ms, kMiB));
 }
 
 }  // namespace
