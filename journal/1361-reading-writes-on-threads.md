@@ -11,6 +11,7 @@ The loop submits single reads to four threads, and a sequencer on the loop resto
 read until the queue was empty, and a sequencer under a mutex. With single reads, the loop still decides about each message: the limit of
 unanswered writes and the spill apply unchanged, no lock is needed, and the simulator runs the same code. In a third of its kernels
 every request starts overlapping reads, and in another third every write does. The planted bug `reorder-overlapping-reads` reverses the order of such messages.
+No workload noticed that in 1,000 seeds, so the model now checks the order of dispatch itself.
 
 At most six reads are pending, so the buffers add up to 12 MiB.
 

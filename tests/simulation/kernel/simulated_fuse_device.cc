@@ -53,6 +53,13 @@ Future<> SimulatedFuseDevice::RunOnReadThread(std::function<void()> read) {
   });
 }
 
+// The workloads rarely notice another order, so it is checked here.
+void SimulatedFuseDevice::RecordRequest(uint64_t request_id, pid_t /*thread_id*/, size_t /*size*/) {
+  HIVEFS_CHECK(request_id > last_request_id_, "request {} is dispatched after request {}",
+               request_id, last_request_id_);
+  last_request_id_ = request_id;
+}
+
 ssize_t SimulatedFuseDevice::WriteMessage(std::span<const iovec> segments) {
   std::string message;
   for (const iovec& segment : segments) {

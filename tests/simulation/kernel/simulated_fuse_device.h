@@ -19,6 +19,7 @@ class SimulatedFuseDevice final : public FuseDevice {
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   bool IsReadable() override { return kernel_.connection.HasMessage(); }
   Future<> RunOnReadThread(std::function<void()> read) override;
+  void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   Future<> WaitUntilReadable() override { return kernel_.connection.WaitForMessage(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
@@ -28,6 +29,7 @@ class SimulatedFuseDevice final : public FuseDevice {
   // Memory pressure, and the periodic writeback.
   Task<> ReclaimPeriodically();
 
+  uint64_t last_request_id_ = 0;
   Kernel kernel_;
   SimulatedNodeAccess node_access_{kernel_};
   SimulatedCallerInspector caller_inspector_{kernel_};
