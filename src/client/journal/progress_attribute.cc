@@ -29,7 +29,10 @@ Value ReadAttribute(const FileDescriptor& file, const char* name) {
 
 Result<std::shared_ptr<ProgressAttribute>> ProgressAttribute::Open(const std::string& journal_path,
                                                                    uint64_t file_identity) {
-  const std::filesystem::path path = std::filesystem::absolute(journal_path);
+  // The directory of a symbolic link, such as /run, may not outlast a reboot.
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(journal_path, error);
+  if (error) return Status::FromErrno(error.value(), journal_path);
   auto attribute = std::make_shared<ProgressAttribute>();
   attribute->file_ = HIVEFS_TRY(OpenDescriptor(path, O_RDONLY));
   attribute->directory_ = HIVEFS_TRY(OpenDescriptor(path.parent_path(), O_RDONLY | O_DIRECTORY));
