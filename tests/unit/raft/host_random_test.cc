@@ -13,13 +13,16 @@ namespace {
 
 constexpr uint32_t kShardCount = 3;
 
+// kFullMesh runs at node level 0. kSparse, the mode of a large pool, needs level 1.
+enum class HeartbeatMode : uint8_t { kFullMesh, kSparse };
+
 // Each group has all nodes but one as voters.
 template <uint32_t kNodeCount>
 class HostFaultSchedule {
  public:
-  explicit HostFaultSchedule(uint64_t seed)
+  HostFaultSchedule(uint64_t seed, HeartbeatMode heartbeat_mode)
       : simulator_(seed),
-        cluster_(simulator_, MakeClusterOptions(seed),
+        cluster_(simulator_, MakeClusterOptions(heartbeat_mode),
                  [this](SimulatedProcess& process, Replica& replica) {
                    return std::make_unique<CounterService>(process, replica, history_);
                  }) {
@@ -155,11 +158,14 @@ class HostFaultSchedule {
     }
   }
 
-  // Odd seeds use the heartbeats of a large pool.
-  static RaftTestClusterOptions MakeClusterOptions(uint64_t seed) {
+  static RaftTestClusterOptions MakeClusterOptions(HeartbeatMode heartbeat_mode) {
     RaftTestClusterOptions options{
         .node_count = kNodeCount, .voter_count = kNodeCount - 1, .shard_count = kShardCount};
-    if (seed % 2 == 1) options.host.max_full_mesh_node_count = 0;
+    if (heartbeat_mode == HeartbeatMode::kSparse) {
+      options.host.max_full_mesh_node_count = 0;
+    } else {
+      options.levels = {};
+    }
     return options;
   }
 
@@ -172,12 +178,12 @@ class HostFaultSchedule {
 };
 
 template <uint32_t kNodeCount>
-void RunSchedules(uint64_t seed_count) {
+void RunSchedules(uint64_t seed_count, HeartbeatMode heartbeat_mode) {
   RaftHostStatistics totals;
   uint64_t loaded_attachment_count = 0;
   for (const uint64_t seed : ListRaftTestSeeds(seed_count)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    HostFaultSchedule<kNodeCount> schedule(seed);
+    HostFaultSchedule<kNodeCount> schedule(seed, heartbeat_mode);
     for (int fault = 0; fault < 60 && !testing::Test::HasFailure(); ++fault) schedule.InjectFault();
     ASSERT_TRUE(schedule.RepairAndAwaitProgress());
     schedule.AddStatistics(totals);
@@ -190,12 +196,14 @@ void RunSchedules(uint64_t seed_count) {
   EXPECT_GT(loaded_attachment_count, 0U);
 }
 
-TEST(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) { RunSchedules<4>(30); }
+class RaftHostRandomTest : public testing::TestWithParam<HeartbeatMode> {};
 
-TEST(RaftHostRandomTest, KeepsConfirmedWritesWhileAttachmentsFail) {
+TEST_P(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) { RunSchedules<4>(30, GetParam()); }
+
+TEST_P(RaftHostRandomTest, KeepsConfirmedWritesWhileAttachmentsFail) {
   for (const uint64_t seed : ListRaftTestSeeds(5)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    HostFaultSchedule<4> schedule(seed);
+    HostFaultSchedule<4> schedule(seed, GetParam());
     for (int fault = 0; fault < 60 && !HasFailure(); ++fault) {
       if (fault % 6 == 3) schedule.FailRandomAttachments();
       schedule.InjectFault();
@@ -205,7 +213,12 @@ TEST(RaftHostRandomTest, KeepsConfirmedWritesWhileAttachmentsFail) {
   }
 }
 
-TEST(RaftHostRandomTest, FiveVotersKeepConfirmedWritesUnderFaults) { RunSchedules<6>(15); }
+TEST_P(RaftHostRandomTest, FiveVotersKeepConfirmedWritesUnderFaults) {
+  RunSchedules<6>(15, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(HeartbeatModes, RaftHostRandomTest,
+                         testing::Values(HeartbeatMode::kFullMesh, HeartbeatMode::kSparse));
 
 }  // namespace
 }  // namespace hivefs

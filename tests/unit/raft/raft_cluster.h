@@ -14,6 +14,7 @@ struct RaftTestClusterOptions {
   // Shard N starts on node N and the following ones, modulo `node_count`.
   uint32_t shard_count = 1;
   bool opens_all_shards = true;  // Otherwise only the initial voters open a shard.
+  FeatureLevels levels{.node = kLevel1};
   RaftHostOptions host{.segment_bytes = 64 * kKiB,
                        .checkpoint_bytes = 256 * kKiB,
                        .retained_entry_bytes = 4 * kKiB,
@@ -61,7 +62,7 @@ class RaftTestCluster {
   Simulator& simulator_;
   const RaftTestClusterOptions options_;
   const Factory factory_;
-  ShardMap map_{.version = 1, .levels = FeatureLevels{.node = kLevel1}};
+  ShardMap map_{.version = 1, .levels = options_.levels};
   std::map<uint32_t, Node> nodes_;
 };
 

@@ -374,6 +374,19 @@ TEST_F(RaftRestartRuleMoveTest, RestoredSuccessorCountsLoss) {
   EXPECT_GE(cluster_.GetCore(1).term(), kRaftTermsPerDataLoss);
 }
 
+TEST_F(RaftRestartRuleMoveTest, RestoredSuccessorOfUnannouncedMoveCountsLoss) {
+  RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  backup.is_known_restored = true;
+  MoveWithoutAnnouncement();
+  cluster_.AllowForks();
+  cluster_.SetPlacement(
+      2,
+      {.assigned_nodes = MakeNodeIds({2}), .has_sole_voter = true, .may_omit_announcements = true});
+  cluster_.RestartWithDisk(2, backup);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 1; }));
+  EXPECT_GE(cluster_.GetCore(1).term(), kRaftTermsPerDataLoss);
+}
+
 TEST_F(RaftRestartRuleMoveTest, SuccessorThatIsEmptiedDuringItsPromotionRecovers) {
   cluster_.CrashNode(2);
   cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2}), {});

@@ -8,11 +8,16 @@
 namespace hivefs {
 namespace {
 
+// Lower seeds can crash in a mount's first sync, which enables the mirror. The others enable it
+// before the first append, and also damage confirmed entries.
+constexpr uint64_t kFirstDamageSeed = 40;
+
 class JournalCrashTest : public JournalFixture, public testing::WithParamInterface<uint64_t> {
  protected:
   JournalCrashTest() : JournalFixture(GetParam()) {
     options_.max_buffered_bytes = 64 * kKiB << (GetParam() % 6);
     options_.sync_delay = 3ms;
+    checkpoints_after_open_ = GetParam() >= kFirstDamageSeed;
   }
 
   Task<> AppendEntries() {
@@ -126,7 +131,7 @@ TEST_P(JournalCrashTest, RecoversPrefixWithAllSyncedEntries) {
     if (generator_() % 4 == 0) {
       CutPower();
       DamageSlot();
-    } else if (generator_() % 2 == 0) {
+    } else if (GetParam() >= kFirstDamageSeed && generator_() % 2 == 0) {
       CutPower();
       CheckDamageIsNoTornTail();
     } else {
@@ -135,7 +140,8 @@ TEST_P(JournalCrashTest, RecoversPrefixWithAllSyncedEntries) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, JournalCrashTest, testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, JournalCrashTest,
+                         testing::Range<uint64_t>(0, 2 * kFirstDamageSeed));
 
 }  // namespace
 }  // namespace hivefs

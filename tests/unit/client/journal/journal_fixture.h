@@ -14,7 +14,7 @@ class JournalFixture : public SimulationTest {
 
   JournalRecovery OpenJournal() {
     journal_ = TakeValue(Await(Journal::Open(environment_, options_)));
-    TakeValue(Await(journal_->Checkpoint()));  // The first superblock enables the mirror.
+    if (checkpoints_after_open_) TakeValue(Await(journal_->Checkpoint()));
     return journal_->TakeRecovery();
   }
   Status GetOpenStatus() { return Await(Journal::Open(environment_, options_)).status(); }
@@ -52,6 +52,7 @@ class JournalFixture : public SimulationTest {
   SimulatedDisk& disk_ = environment_.disk();
   std::mt19937_64 generator_;
   JournalOptions options_{.path = "/host/journal", .pool = {7}, .size_bytes = kMinJournalBytes};
+  bool checkpoints_after_open_ = true;  // A mount's first superblock enables the mirror.
   std::unique_ptr<Journal> journal_;
 };
 
