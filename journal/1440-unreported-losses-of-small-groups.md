@@ -15,8 +15,10 @@ node knows that, yet an outdated voter was elected and no loss was counted.
 The announcement lists the leaving voter as a learner too. Release 0.3.0 accepts such an entry, so it needs no feature level. The rule on the map now
 applies only at level 0, where a leader of 0.3.0 may exist, and goes with that level.
 
-A promotion by one of two voters and the learner now needs both voters. That costs no availability in practice: a leader of two steps down 0.7 s after its peer
-falls silent, long before the control plane replaces that peer.
+A promotion by one of two voters and the learner now needs both voters. That costs little availability: a leader of two steps down 0.7 s after its peer
+falls silent, long before the control plane replaces that peer. The rule also governs elections, however. If voter 1 of {1, 2} fails for good before
+2 and 3 learn that the promotion of 3 has committed, they elect no leader, whereas they did before. That window is about one tick, and just before it the
+group of two tolerated no failure either.
 
 ## What the random test found
 
