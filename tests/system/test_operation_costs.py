@@ -8,16 +8,22 @@ import collections
 import functools
 import os
 import re
+import time
 import urllib.request
 
 from harness.commands import wait_until
 from harness.files import write_file
+from harness.posix import KERNEL_VERSION
 
 OPERATION_COUNT = 40
 RUN_COUNT = 4
 NODE_COUNT = 3
 # For each operation, the share of the work that a timer starts.
 TOLERANCES = {"requests": 0.5, "round_trips": 0.5, "entries": 0.9}
+# The budgets are those of Linux 7.3. Linux 6.1 sends one more request for a published file.
+TOLERANCES["requests"] += KERNEL_VERSION < (7, 3)
+# The hosts' timers start pushes and releases, so a slow run has more of them for each operation.
+TIMER_ENTRIES_PER_SECOND = 20
 # The requests for which a system call waits. The push and the renewal of a lease run beside it.
 METRIC_PATTERNS = {
     "requests": r'mount_request_duration_seconds_count\{operation="(?!other)\w+"\}',
@@ -87,8 +93,10 @@ def measure_costs(cluster, operation):
     for first_index in range(0, RUN_COUNT * OPERATION_COUNT, OPERATION_COUNT):
         start_counts = read_counts(addresses)
         assert all(start_counts[name] > 0 for name in METRIC_PATTERNS), start_counts
+        start_time = time.monotonic()
         for index in range(first_index, first_index + OPERATION_COUNT):
             operation(index)
+        start_counts["entries"] += TIMER_ENTRIES_PER_SECOND * (time.monotonic() - start_time)
         for host_index in range(2):
             cluster.drain(host_index)
         for name, count in read_counts(addresses).items():
