@@ -62,3 +62,7 @@ Only reading has one. There the machines of the last 10% had 26% steal time agai
 3. **Nearly every chunk travels alone.** An Upload had one chunk on average, and a GB took 190,000 Raft messages.
 4. **Slow marks come and go.** There were 38 in eight minutes, and each moves the 40 leaderships of a node away and back.
 5. **Six of 5,025 files missed the promised 10 s** until they were visible.
+
+## Second question for separate machines
+
+Do the changes of 1501, 1502 and 13xx end those waits, on the same machines as the old program? What do fewer shards and erasure coding gain there?
