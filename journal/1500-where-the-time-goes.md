@@ -66,3 +66,46 @@ Only reading has one. There the machines of the last 10% had 26% steal time agai
 ## Second question for separate machines
 
 Do the changes of 1501, 1502 and 13xx end those waits, on the same machines as the old program? What do fewer shards and erasure coding gain there?
+
+## After the first changes (d340f091)
+
+New machines of the same sizes; their bare path stored 2.05 GB/s, and 1.37 at the pace of the slowest chain. The six runs followed each other within ten minutes, each
+pool starting empty. In the 0% runs, machines that had finished started to read 65 s or more after the start, so the last part of those runs overlaps with reads.
+
+| | 0%: f91fa960 | d340f091 | With 96 chunk shards | With those and 4+2 | 80%: f91fa960 | d340f091 |
+|---|---|---|---|---|---|---|
+| Logical GB | 46.7 | 53.4 | 51.4 | 53.6 | 132.0 | 122.4 |
+| **Time** | **103.6 s** | **83.1 s** | **76.4 s** | **73.3 s** | **39.6 s** | **41.2 s** |
+| Committed GB/s | 0.45 | 0.64 | 0.67 | 0.73 | 3.34 | 2.97 |
+| **Limit**, with any placement; with equal shares | 23; 34 s | 26; 39 s | 25; 38 s | Not measured | 13; 19 s | 12; 18 s |
+| Time over the first limit | 4.5 | 3.2 | 3.0 | | 3.1 | 3.4 |
+| Visible: half of the mounts, 90%, the last, s | 93, 100, 104 | 70, 78, 83 | 67, 73, 76 | 64, 69, 73 | 37, 39, 40 | 39, 41, 41 |
+| Reading: the same | 9.0, 10.9, 11.7 | 12.7, 15.7, 17.4 | 9.1, 11.6, 12.7 | 9.3, 11.2, 13.0 | 11.2, 12.5, 14.1 | 11.3, 12.3, 14.7 |
+| `fsync`: median, 99%, ms | 4.9, 27 | 4.7, 28 | 4.7, 29 | 4.5, 26 | 12, 53 | 14, 88 |
+| Visibility: median, 99%, the last, s | 2.4, 8.1, 24 | 2.4, 5.8, 13 | 2.7, 5.1, 18 | 2.3, 8.7, 25 | 0.5, 8.7, 17 | 0.9, 12.7, 15 |
+| Files over 10 s | 6 | 1 | 1 | 15 | 2 | **309** |
+| Nodes: computing in hivefs; in the kernel and tunnels | 16%; 20% | 11%; 20% | 8%; 19% | 10%; 22% | 21%; 22% | 13%; 20% |
+| Waiting for the disk; stolen; idle | 4; 13; 47% | 2; 12; 54% | 2; 7; 64% | 2; 8; 58% | 6; 9; 41% | 2; 9; 56% |
+| A node receives; sends, MB/s | 73; 59 | 100; 80 | 96; 78 | 93; 70 | 107; 78 | 96; 70 |
+| Its disk writes; reads, MB/s | 83; 562 | 107; **30** | 104; 15 | 82; 11 | 124; 919 | 106; **38** |
+| Waiting Offers: mean, the worst node | 65, 967 | 77, 1,090 | 74, 1,190 | 75, 1,140 | 182, 1,710 | 149, 1,370 |
+| Hosts idle | 87% | 91% | 94% | 93% | 85% | 81% |
+
+The needless reads are gone, and hivefs uses a third less CPU time or better. **The rate has not followed**: it is higher at 0%, lower at 80%, and both differences
+are within what the choice of the slowest machine causes. Neither fewer shards nor half the disk bytes changed much. The job takes three times the limit, against the aim of two.
+
+## What stands in the way
+
+**One leader sets the pace of all 800 hosts.** In each 0% run that was examined node by node, one node had about 1,150 waiting Offers and 190 to 230 Uploads in flight, which
+is its whole window of 12 MiB, for 360 to 490 ms each. The other unmarked leaders had 12 to 140 waiting Offers, and needed 35 to 130 ms. That node was one of the slower ones
+(11% to 23% steal time), but not four times as slow as the median, so it had no mark. It was a different one from run to run.
+
+The 309 late files have the same cause. For 18 s one leader's queue grew to over 3,000 Offers while the other nodes ran dry, until that node was marked. No host failed a call,
+and every byte was verified, but the promise of 10 s does not hold at this overload, before or after.
+
+| Next step | Why it should work |
+|---|---|
+| Move leaderships away from the node with the longest wait for credits, a few at a time | A node that leads none of its shards carries three fifths of the bytes, and keeps all copies. Today it leads all or, once marked, none. |
+| Count that wait as evidence for a mark | Probes bypass the queue on purpose, so they took 18 s to find this node. |
+| Give a marked holder's bytes to one extra voter, not both | With three marked nodes the pool received 3.7 bytes for each new one. |
+| Weight placement by speed | Equal shares alone cost a factor of 1.5 to 2.4 on these machines. On equal servers they cost nothing. |
