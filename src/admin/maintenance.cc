@@ -41,6 +41,15 @@ Task<Result<ShardMap>> WaitForPlacement(
   }
 }
 
+// A command looks for a newer map only on nodes that report it, which they do once they have stored
+// it. Until then, the next command could use the previous map.
+Task<> WaitUntilMapIsReported(ShardRouter& router, uint64_t map_version) {
+  const auto has_map = [&](const auto& report) { return report.second.map_version >= map_version; };
+  while (std::ranges::none_of((co_await CollectNodeReports(router)).reports, has_map)) {
+    co_await SleepFor(kPollInterval);
+  }
+}
+
 Task<Result<SettleChunksReply>> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
   SettleChunksReply reply =
       HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, SettleChunksRequest{scrubs}));
@@ -146,7 +155,10 @@ Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback r
     return placement.map.FindNode(node) == nullptr;
   };
   const ShardMap map = HIVEFS_CO_TRY(co_await WaitForPlacement(router, report_step, is_finished));
-  if (!blocking_node) co_return Status();
+  if (!blocking_node) {
+    co_await WaitUntilMapIsReported(router, map.version);
+    co_return Status();
+  }
   const PoolWarning warning = DescribeBlockedMove(map.GetNodeName(blocking_node));
   co_return MakeError(ErrorCode::kFailedPrecondition, "{}. {}", warning.message, warning.action);
 }
