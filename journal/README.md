@@ -219,11 +219,41 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1080](1080-feature-levels.md) Feature levels
 - [1120](1120-gc-pause-under-space-pressure.md) GC pauses for 1 s while a node is nearly full
 - [1121](1121-count-of-missing-copies.md) Status counts the chunks that lack a copy
-- [1123](1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (open)
+- [1123](1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (continued in 1401)
 - [1142](1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
 - [1203](1203-a-file-per-metadata-operation.md) A file for each metadata operation
 - [1208](1208-cost-of-the-first-fixes.md) The fixes after 0.3.0 have no measurable cost
 - [1210](1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
+- [1300](1300-request-groups.md) Request groups
+- [1301](1301-zstd-on-hosts.md) zstd on the hosts
+- [1302](1302-merging-uploads.md) Merging uploads into fewer entries
+- [1303](1303-upload-window.md) The target latency of the upload window
+- [1320](1320-deferred-messages.md) Deferring the Raft messages that no commit needs
+- [1321](1321-sparse-heartbeats.md) Heartbeats in a large pool
+- [1322](1322-append-pacing.md) The cost of a container write with many shards
+- [1323](1323-cipher-calls.md) Cipher calls for each TLS record
+- [1324](1324-overwrite-cost.md) The nodes' cost of a random 4 KiB overwrite
+- [1325](1325-replication-cost.md) What the changes to replication gained, and what remains
+- [1340](1340-erasure-coding.md) Erasure coding: fragments of each chunk within its shard
+- [1341](1341-cost-of-erasure-coding.md) What 4+2 costs against three replicas
+- [1360](1360-untracked-readers.md) Untracked readers, and the direct sole writer
+- [1361](1361-reading-writes-on-threads.md) Reading large writes on several threads
+- [1362](1362-cached-writers.md) The main job where the sole writer stays cached
+- [1364](1364-costs-that-grow-with-a-count.md) Costs of open files that grew with a count
+- [1380](1380-permission-checks-from-the-lease.md) Permission checks of a contended directory
+- [1381](1381-early-rename-of-small-files.md) Early rename of small files, and the order of a host's names
+- [1382](1382-acquiring-ahead.md) Acquiring private inodes ahead of a run of changes
+- [1383](1383-costs-that-grow-with-a-count.md) Lock waiters, and a listing of growing files
+- [1400](1400-one-status-for-each-node.md) One status for each node, and no timeout for a space report
+- [1401](1401-weighted-placement.md) Chunk shards are placed by capacity
+- [1402](1402-writers-wait-for-reclaimed-space.md) Writers wait while a full pool frees space
+- [1403](1403-metadata-shards-for-tenfold-growth.md) Ten metadata shards for each node
+- [1404](1404-a-drain-is-a-compaction.md) A disk is drained by compaction
+- [1420](1420-snapshots.md) Snapshots: row versions and a cut with hosts
+- [1421](1421-inode-versions.md) A new inode needs no version
+- [1441](1441-one-journal-sync.md) One journal sync, as one job
+- [1500](1500-where-the-time-goes.md) Where the main job's time goes at full size
+- [1502](1502-slowest-requests.md) The slowest requests under five faults, and a mark for a lasting delay
 
 ## Bugs
 
@@ -581,3 +611,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1205](1205-prefixes-of-a-direct-copy.md) The audit rejected a valid prefix of a direct copy (no bug)
 - [1206](1206-restore-test-raced-a-journals-tail.md) A restore test raced the tail of a second journal (no bug)
 - [1207](1207-locks-that-end-after-a-second-and-a-half.md) A test's blocked locks ended by themselves after 1.5 s (no bug)
+- [1363](1363-aligned-overwrites-at-the-position.md) Aligned io_uring overwrites at the file position replaced each other
+- [1440](1440-unreported-losses-of-small-groups.md) Small groups lost committed entries without a report
+- [1442](1442-space-for-accepted-writes.md) A write waits for journal space, and its fsync does not
+- [1443](1443-export-of-unreadable-files.md) A running mount exports a file whose journal block is lost
+- [1444](1444-spilled-entries.md) One snapshot suffices for a follower
+- [1501](1501-surplus-copies-reread.md) Extra voters made the holders read the same copies without end
