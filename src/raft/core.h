@@ -268,6 +268,7 @@ class RaftCore {
   void UpdateFollowerSet();
   void RunLeaderTick();
   bool HasSlowDisk() const;
+  void UpdateSyncLatency(TimePoint now);
   bool IsTransferDue() const;
   bool IsMembershipFinal() const;
   bool IsResponsive(NodeId node, const Progress& progress) const;
@@ -377,6 +378,8 @@ class RaftCore {
   LagTimer own_lag_timer_;
   LagTimer commit_lag_timer_;  // For how long an entry has been uncommitted.
   Duration commit_latency_{};  // Of the entry that `own_lag_timer_` awaits.
+  LagTimer sync_lag_timer_;    // For how long the next entry has awaited this node's disk.
+  Duration sync_latency_ = Duration::max();  // Its last final value in this leadership.
   NodeId transfer_target_;
   TimePoint transfer_deadline_;
   bool is_campaign_requested_ = false;

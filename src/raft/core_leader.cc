@@ -18,8 +18,9 @@ constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.
 constexpr Duration kMaxLeaderLag = 2s;
-// If all disks are slow, the leader's falls behind by chance. It must be slower than the others.
-constexpr int kMinLagPerCommitLatency = 4;
+// If all disks are slow, the leader's falls behind by chance. So the lag must be a multiple
+// of the commit latency, or of the disk's previous sync latency, which no slow link prolongs.
+constexpr int kMinLagPerLatency = 4;
 constexpr Duration kMaxTransferTargetLag = 500ms;
 
 }  // namespace
@@ -52,7 +53,8 @@ void RaftCore::ClearLeaderState() {
   output_.attachment_loads.clear();
   requested_read_round_ = sent_read_round_ = 0;
   step_down_time_ = kNoDeadline;
-  own_lag_timer_ = commit_lag_timer_ = {};
+  own_lag_timer_ = commit_lag_timer_ = sync_lag_timer_ = {};
+  sync_latency_ = Duration::max();
   transfer_target_ = {};
 }
 
@@ -222,6 +224,15 @@ bool RaftCore::IsTransferDue() const {
          (context_.IsNodeSlow(self_) && context_.GetTime() >= start_time + kSlowLeaderDrainTimeout);
 }
 
+void RaftCore::UpdateSyncLatency(TimePoint now) {
+  const LagTimer previous = sync_lag_timer_;
+  sync_lag_timer_.Update(durable_index_, std::min(durable_index_ + 1, log_.GetLastIndex()), now);
+  // Without new entries, the previous value stays.
+  const bool has_synced = previous.lag > 0s ? durable_index_ >= previous.awaited_index
+                                            : durable_index_ > previous.awaited_index;
+  if (has_synced && previous.awaited_index != 0) sync_latency_ = previous.lag;
+}
+
 void RaftCore::RunLeaderTick() {
   const TimePoint now = context_.GetTime();
   const bool has_quorum = GetQuorumValue(1, [this](NodeId node, const Progress& progress) {
@@ -246,6 +257,7 @@ void RaftCore::RunLeaderTick() {
   own_lag_timer_.Update(durable_index_, commit_index_, now);
   if (own_lag_timer_.lag == 0s) commit_latency_ = commit_lag_timer_.lag;
   commit_lag_timer_.Update(commit_index_, std::min(commit_index_ + 1, log_.GetLastIndex()), now);
+  UpdateSyncLatency(now);
   deferral_.FlushIfExpired(log_.GetLastIndex(), now);
   const uint64_t due_index = std::min(commit_index_, deferral_.due_index());
   for (auto& [node, progress] : followers_) {
@@ -269,8 +281,9 @@ void RaftCore::RunLeaderTick() {
       if (progress.next_index == next_index) SendProbe(node, progress);
     }
   }
-  const Duration commit_latency = std::max(commit_latency_, commit_lag_timer_.lag);
-  if (!HasSlowDisk() || own_lag_timer_.lag < kMinLagPerCommitLatency * commit_latency) return;
+  const Duration latency =
+      std::min(sync_latency_, std::max(commit_latency_, commit_lag_timer_.lag));
+  if (!HasSlowDisk() || own_lag_timer_.lag < kMinLagPerLatency * latency) return;
   for (const bool is_slow : {false, true}) {  // Only the first transfer starts.
     for (const auto& [node, progress] : followers_) {
       if (context_.IsNodeSlow(node) == is_slow) std::ignore = StartLeadershipTransfer(node);

@@ -165,6 +165,19 @@ TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
   EXPECT_GT((count_stored_bytes() - initial_bytes) / 20, kLinkRate / 40);
 }
 
+// The slow link prolongs each commit, which must not pass for a slow disk of the followers.
+TEST_F(SlowNodeTest, LeadersLeaveAHungDiskBesideASlowNode) {
+  SimulatedNode& other_node = FindNode(/*is_control_leader=*/true);
+  SlowDownNode(FindNode(/*is_control_leader=*/false), Slowness::kLink);
+  simulator_.RunFor(12s);
+  other_node.process().disk().options().sync_latency = {.minimum = 1h, .maximum = 1h};
+  const TimePoint start_time = GetTime();
+  while (GetPoolStatus().reports.at(other_node.GetInfo().id).CountLeaderships() > 0) {
+    ASSERT_LT(GetTime() - start_time, 13s);
+    simulator_.RunFor(500ms);
+  }
+}
+
 // A known issue: the entries in flight must first cross the slow link.
 TEST_F(SlowNodeTest, AHungDiskBesideASlowNodeIsExpectedToDelayCommits) {
   SimulatedNode& other_node = FindNode(/*is_control_leader=*/true);
