@@ -44,28 +44,6 @@ def test_churn_at_ninety_percent_gets_no_enospc(start_cluster):
         assert path.read_bytes() == generate_bytes(size, seed=seed)
 
 
-def test_writers_wait_for_the_space_of_deleted_files(start_cluster):
-    cluster = start_cluster(hosts=1, node_capacity="128MiB", journal_size="16MiB")
-    seeds = collections.deque()
-
-    def write_next_file():
-        seeds.append(seeds[-1] + 1 if seeds else 0)
-        write_file(cluster.get_mount(0) / str(seeds[-1]), generate_bytes(MIB, seed=seeds[-1]))
-        cluster.drain(0)
-
-    while (status := cluster.get_status())["available_bytes"] > status["capacity_bytes"] // 12:
-        write_next_file()
-    (cluster.get_mount(0) / str(seeds.popleft())).unlink()
-    wait_until(lambda: cluster.get_status()["chunk_count"] < status["chunk_count"])
-
-    # This uses the free space long before GC has deleted the next file.
-    for _ in range(3 * status["available_bytes"] // MIB):
-        (cluster.get_mount(0) / str(seeds.popleft())).unlink()
-        write_next_file()
-    for seed in seeds:
-        assert (cluster.get_mount(0) / str(seed)).read_bytes() == generate_bytes(MIB, seed=seed)
-
-
 @pytest.mark.parametrize("replica_count", [2, 3])
 def test_status_counts_the_copies_of_a_dead_node(start_cluster, replica_count):
     cluster = start_cluster(hosts=1, replicas=replica_count, dead_node_timeout="1h", http=True)

@@ -8,7 +8,6 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kSpaceCheckInterval = 20ms;
 constexpr size_t kMaxClonedPartCount = 4096;
 constexpr int kMaxCloneAttemptCount = 4;
 constexpr uint64_t kMaxCopiedBytes = 1 * kMiB;
@@ -110,14 +109,10 @@ Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
   const auto blocks_commits = [this] { return writer_ && writer_->BlocksCommits(); };
   // The next chunk can include the end of the stream, which is then journaled again.
   const uint64_t journal_bytes = byte_count + (writer_ ? writer_->tail_bytes() : 0);
-  while (true) {
-    HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(
-        GetShard(), view_->backlog_bytes, journal_bytes, blocks_commits));
-    HIVEFS_CO_TRY(CheckNotAbandoned());
-    if (byte_count == 0) co_return Status();
-    if (!pipeline_.session().pusher().uploader().IsAwaitingSpace() || blocks_commits()) break;
-    co_await SleepFor(kSpaceCheckInterval);
-  }
+  HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes,
+                                                                  journal_bytes, blocks_commits));
+  HIVEFS_CO_TRY(CheckNotAbandoned());
+  if (byte_count == 0) co_return Status();
   if (pipeline_.IsPoolFull()) co_return Status::FromErrno(ENOSPC, "the pool is full");
   // Zeros split extents, but make no Offer that could report a full pool.
   HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
