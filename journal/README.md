@@ -246,7 +246,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1383](1383-costs-that-grow-with-a-count.md) Lock waiters, and a listing of growing files
 - [1400](1400-one-status-for-each-node.md) One status for each node, and no timeout for a space report
 - [1401](1401-weighted-placement.md) Chunk shards are placed by capacity
-- [1402](1402-writers-wait-for-reclaimed-space.md) Writers wait while a full pool frees space
+- [1402](1402-writers-wait-for-reclaimed-space.md) Writers do not wait while a full pool frees space (tried and removed)
 - [1403](1403-metadata-shards-for-tenfold-growth.md) Ten metadata shards for each node
 - [1404](1404-a-drain-is-a-compaction.md) A disk is drained by compaction
 - [1420](1420-snapshots.md) Snapshots: row versions and a cut with hosts
@@ -617,3 +617,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1443](1443-export-of-unreadable-files.md) A running mount exports a file whose journal block is lost
 - [1444](1444-spilled-entries.md) One snapshot suffices for a follower
 - [1501](1501-surplus-copies-reread.md) Extra voters made the holders read the same copies without end
+- [1460](1460-hung-disk-beside-a-slow-link.md) A leader stayed on a hung disk beside a slow link

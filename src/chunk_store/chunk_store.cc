@@ -215,9 +215,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   ChunkSpace MeasureSpace() {
     node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
-    ChunkSpace space = node_.containers.GetSpace();
-    if (compactor_.IsReclaiming()) space.is_reclaiming = true;
-    return space;
+    return node_.containers.GetSpace();
   }
 
   Task<> MonitorDisk(size_t disk_index) {

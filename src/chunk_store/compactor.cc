@@ -19,8 +19,6 @@ constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
 constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
 constexpr size_t kMoveWindowCount = 512;
 constexpr Duration kCompactionRetryInterval = 30s;
-// Metadata leaders remove deleted files every 5 s, and their chunks then need two GC epochs.
-constexpr Duration kMaxDeletionInterval = 10s;
 // A drain moves this much in one pass, so that new garbage does not wait for all of it.
 constexpr uint64_t kMaxDrainedBytesPerPass = 8 * kGiB;
 // A restart reads one header for each group written since the last flush.
@@ -155,7 +153,6 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   urgent_pass_count_ += is_urgent ? 1 : 0;
   const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
   const Semaphore::Permit lock = co_await mutex_.Acquire();
-  RecordDeletions();
   if (is_urgent) retry_times_.clear();
   const ChunkSpace space = node_.containers.GetSpace();
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
@@ -185,8 +182,6 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   });
   if (!is_urgent && !is_nearly_full) co_await DeferUntilNextSweep(due);
   OrderDueContainers(due);
-  has_due_containers_ = !due.empty();
-  const absl::Cleanup end_pass = [this] { has_due_containers_ = false; };
   // Each removal costs a flush of the key-value store, so it waits for a part of the free space.
   uint64_t moved_bytes = 0;
   for (const ContainerSummary& container : due) {
@@ -228,17 +223,6 @@ void ContainerCompactor::SealDueContainers(double max_live_fraction, bool only_d
     node_.ingest_writers.SealContainer(container.id);
     node_.background_writers.SealContainer(container.id);
   }
-}
-
-bool ContainerCompactor::IsReclaiming() {
-  RecordDeletions();
-  return has_due_containers_ || GetTime() < deletion_expiry_time_;
-}
-
-void ContainerCompactor::RecordDeletions() {
-  const uint64_t count = node_.GetCounters().deleted_count;
-  if (std::exchange(deleted_count_, count) != count)
-    deletion_expiry_time_ = GetTime() + kMaxDeletionInterval;
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {

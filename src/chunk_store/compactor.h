@@ -34,15 +34,11 @@ class ContainerCompactor {
   Task<Status> RunPass(bool is_urgent, bool verifies_all = false);
   // Makes the earlier writes of all shards durable. False if that fails or a shard is not open.
   Task<bool> FlushShardWrites();
-  // True while a pass frees garbage, and for a while after GC has deleted chunks, because the
-  // deletions of a steady workload arrive in batches.
-  bool IsReclaiming();
   // While it is held, no record moves and no container is removed.
   Semaphore& GetPassMutex() { return mutex_; }
 
  private:
   void SealDueContainers(double max_live_fraction, bool only_draining);
-  void RecordDeletions();
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
   Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);
   Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
@@ -63,9 +59,6 @@ class ContainerCompactor {
   BackgroundRateLimiter limiter_;
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
-  bool has_due_containers_ = false;  // In the running pass.
-  uint64_t deleted_count_ = 0;       // The last value of that counter.
-  TimePoint deletion_expiry_time_;
   TimePoint relief_retry_time_;  // Set when no disk after the first accepts an append.
   uint64_t flushed_group_count_ = 0;
   // A container with a damaged record stays until that is repaired or deleted.

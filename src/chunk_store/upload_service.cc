@@ -74,7 +74,6 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   OfferReply reply;
   const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, 0);
   reply.is_pool_full = level != SpaceLevel::kAvailable;
-  if (level == SpaceLevel::kReclaiming) reply.is_reclaiming = true;
   if (shard_.table.ExceedsMemory()) co_await shard_.index.PrefetchEntries(hashes);
   const auto is_indexed = [this](const ChunkHash& hash) {
     return shard_.index.GetEntry(hash).size != 0;

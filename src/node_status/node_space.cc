@@ -25,10 +25,7 @@ uint64_t GetWritableBytes(uint64_t capacity_bytes) {
 
 SpaceLevel GetSpaceLevel(const ChunkSpace& space) {
   if (space.available_bytes > 0) return SpaceLevel::kAvailable;
-  if (space.uploadable_bytes == 0) return SpaceLevel::kExhausted;
-  return space.is_reclaiming && space.first_disk_level == FirstDiskLevel::kAvailable
-             ? SpaceLevel::kReclaiming
-             : SpaceLevel::kReserveOnly;
+  return space.uploadable_bytes > 0 ? SpaceLevel::kReserveOnly : SpaceLevel::kExhausted;
 }
 
 bool IsNearlyFull(const ChunkSpace& space) {

@@ -13,7 +13,6 @@ inline constexpr double kMaxCompactedLiveFraction = 0.97;
 
 enum class SpaceLevel : uint8_t {
   kAvailable,
-  kReclaiming,   // Like kReserveOnly, but space is being freed, so writers wait.
   kReserveOnly,  // Writers get ENOSPC, and journaled data is still accepted.
   kExhausted,
 };

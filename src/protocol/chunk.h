@@ -70,8 +70,7 @@ enum class OfferAnswer : uint8_t {
 
 struct OfferReply {
   std::vector<OfferAnswer> answers;
-  bool is_pool_full = false;      // Only the reserve for data that is already journaled remains.
-  Extension<bool> is_reclaiming;  // Present with is_pool_full if all full nodes are freeing space.
+  bool is_pool_full = false;  // Only the reserve for data that is already journaled remains.
 };
 
 // A linearizable read on the leader, which revives condemned chunks.

@@ -124,7 +124,6 @@ struct ChunkSpace {
   uint64_t available_bytes = 0;   // Until writers get ENOSPC.
   uint64_t uploadable_bytes = 0;  // The same plus the reserve for journaled data.
   FirstDiskLevel first_disk_level = FirstDiskLevel::kAvailable;
-  Extension<bool> is_reclaiming;  // Present while GC or compaction is freeing space on the node.
 };
 
 // To a node (ShardId 0).

@@ -13,9 +13,6 @@ constexpr int kMaxInFlightWaitCount = 3;
 // Uploading a batch of this size costs less than asking whether it is stored.
 constexpr uint64_t kMaxUnofferedBatchBytes = 16 * kKiB;
 constexpr Duration kFullPoolPollInterval = 250ms;
-// Writers get ENOSPC after this time, although a full node is still freeing space. It exceeds the
-// 5 s between batches of deletions, and is short because reads of the file may wait for a write.
-constexpr Duration kMaxSpaceWait = 8s;
 
 OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
   OfferRequest request;
@@ -196,21 +193,15 @@ void ChunkUploader::MarkShardFull(const ChunkHash& hash) {
 }
 
 Task<> ChunkUploader::PollFullShards() {
-  space_deadline_ = GetTime() + kMaxSpaceWait;
   while (!full_shards_.empty()) {
     const auto [range_begin, hash] = *full_shards_.begin();
     const ShardId shard = router_.GetShardMap()->GetChunkShard(hash).id;
     const Result<OfferReply> reply = co_await router_.Call(shard, OfferRequest{});
     if (reply.ok() && !reply->is_pool_full) {
       full_shards_.erase(range_begin);
-      continue;
+    } else {
+      co_await SleepFor(kFullPoolPollInterval);
     }
-    if (!reply.ok() || !reply->is_reclaiming) {
-      space_deadline_.reset();
-    } else if (!space_deadline_) {
-      space_deadline_ = GetTime() + kMaxSpaceWait;
-    }
-    co_await SleepFor(kFullPoolPollInterval);
   }
 }
 

@@ -60,10 +60,6 @@ class ChunkUploader {
   // While true, new writes must fail with ENOSPC; journaled data can still be stored. It is set by
   // replies, and cleared by polling in the background.
   bool IsPoolFull() const { return !full_shards_.empty(); }
-  // True while new writes should wait instead, because the full nodes may be freeing space.
-  bool IsAwaitingSpace() const {
-    return IsPoolFull() && GetTime() < space_deadline_.value_or(TimePoint{});
-  }
   const ChunkUploadStatistics& GetStatistics() const { return statistics_; }
   void SetReplaying(bool is_replaying) { is_replaying_ = is_replaying; }
 
@@ -82,7 +78,6 @@ class ChunkUploader {
   uint64_t prepare_epoch_ = 0;
   // A hash of each full shard, by the start of its range. Unlike an id, it outlasts a split.
   std::map<uint32_t, ChunkHash> full_shards_;
-  std::optional<TimePoint> space_deadline_;  // Absent if the last poll found no space being freed.
   TaskScope scope_;
 };
 
