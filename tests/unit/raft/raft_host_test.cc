@@ -116,6 +116,25 @@ TEST_F(RaftHostTest, GroupServesOnceAMajorityIsUpgradedPastAnUndecodableEntry) {
   ExpectCatchUp(1);
 }
 
+// A vote needs a write to the log, so the stopped replica's writer must keep running.
+TEST_F(RaftHostTest, AReplicaStillVotesAfterAnUndecodableEntry) {
+  StartCluster();
+  ASSERT_TRUE(WaitForIncrements(10));
+  const uint32_t leader = cluster_->GetStatus(1).leader.value;
+  const uint32_t stopped_node = (leader % 3) + 1;
+  const uint32_t candidate = (stopped_node % 3) + 1;
+  history_.outdated_processes.insert(GetProcess(stopped_node).name());
+  ASSERT_TRUE(WaitForIncrements(10));
+  simulator_.RunFor(2s);
+  ASSERT_TRUE(cluster_->GetStatus(stopped_node).has_undecodable_entry);
+  GetProcess(leader).Kill();
+  const TimePoint deadline = GetTime() + 10s;
+  while (cluster_->GetStatus(candidate).leader.value != candidate && GetTime() < deadline) {
+    simulator_.RunFor(10ms);
+  }
+  EXPECT_EQ(cluster_->GetStatus(candidate).leader.value, candidate);
+}
+
 TEST_F(RaftHostTest, AReturningPeerEndsTheLongerTimeoutOfASolePeer) {
   StartCluster();
   ASSERT_TRUE(WaitForIncrements(10));
