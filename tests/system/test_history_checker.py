@@ -344,6 +344,23 @@ def build_journal_loss(changes):
     yield make_read(1, 30, changes.get("final_value", OLD_DIGEST), promise="durability")
 
 
+PREFIX_DIGEST = compute_digest(b"a prefix of the last call")
+
+
+@plant_violation("salvage", (PREFIX_DIGEST, "ENOTCONN"), (PREFIX_DIGEST, None))
+@plant_violation("salvage", (PREFIX_DIGEST, "ENOTCONN"), (OLD_DIGEST, "ENOTCONN"))
+@plant_violation("salvage", (PREFIX_DIGEST, "ENOTCONN"), (compute_digest(b"other"), "ENOTCONN"))
+def build_export_of_interrupted_call(case):
+    exported_digest, error = case
+    yield from (make_write(0, 0, OLD_DIGEST), make_call("drain", 0, 1))
+    yield make_write(0, 2, NEW_DIGEST)
+    details = {"prefix_values": [PREFIX_DIGEST]}
+    yield make_write(0, 2.5, compute_digest(b"the last call"), error=error, details=details)
+    yield from (make_fault("power_cut", 3, 6), make_call("journal_loss", 0, 4, "evicted"))
+    details = {"exports": [["file", exported_digest]], "ids": [], "digests": [OLD_DIGEST]}
+    yield make_call("salvage", 0, 5, details={"damaged_paths": []} | details)
+
+
 @plant_violation("close-to-open", "successor", "evicted")
 def build_replay_after_eviction(value):
     yield from (make_write(0, 0, "evicted"), make_fault("power_cut", 1, 4))

@@ -13,6 +13,17 @@ def extract_digest(value):
     return match and match[1]
 
 
+def list_digests(call, value):
+    """A call that has failed, as at a crash, may have written only its first requests.
+
+    Each of those contents includes all earlier writes.
+    """
+    values = [value]
+    if call.error:
+        values += [call.details.get("partial_value"), *call.details.get("prefix_values", ())]
+    return set(map(extract_digest, values)) - {None}
+
+
 def get_path(key):
     """Only the scope of a tree starts with a digit."""
     scope, _, item = key.partition("|")
@@ -70,7 +81,7 @@ def list_possible_outcomes(write, path, path_writes, loss, salvage, history):
         if value is None and call.kind in ("rename", "publish_tree"):
             paths.update(map(get_path, call.writes))
         elif call.kind != "derived_change" or is_exported:  # A reverted file needs an export.
-            digests.add(extract_digest(value))
+            digests.update([extract_digest(value)], list_digests(call, value))
     return paths, digests
 
 
@@ -91,7 +102,7 @@ def check_exports(loss, salvage, writes, report):
         if ".incomplete" in name:
             incomplete_paths.add(path)
             report.require(loss.path == "damaged", "salvage", f"{name} lacks data", loss, salvage)
-        elif digests := {extract_digest(value) for _, value in writes[path]} - {None}:
+        elif digests := set().union(*(list_digests(*write) for write in writes[path])):
             description = f"the export {name} is {digest}, never written"
             report.require(digest in digests, "salvage", description, loss, salvage)
     return incomplete_paths
