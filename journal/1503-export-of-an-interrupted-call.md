@@ -9,4 +9,5 @@ that host's last call, four copies and one `pwrite`, which had waited 0.2 to 0.5
 **Cause.** Since [1442](1442-space-for-accepted-writes.md) a write request waits for journal space. A call of several requests can therefore stop between two of them for as long as
 its host is cut off, while the journal holds the first. The result is a prefix of the writes, as promised. The audit's reads already accepted it, but its check of exports did not.
 
-**Change.** An export may be a predicted prefix of a call that has failed. It then includes every earlier write. A prefix of a call that succeeded is still a violation.
+**Change.** An export may be a predicted prefix of a call that has failed on that host since its last drain. It then includes every earlier write. A prefix of a call that succeeded is still a violation.
+A second reader (a model) found two gaps in the first form, which also accepted the prefixes of other hosts and of earlier episodes, and prefixes that were committed instead of exported. Both are closed.

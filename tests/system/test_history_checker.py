@@ -355,7 +355,7 @@ def build_export_of_interrupted_call(case):
     yield from (make_write(0, 0, OLD_DIGEST), make_call("drain", 0, 1))
     yield make_write(0, 2, NEW_DIGEST)
     details = {"prefix_values": [PREFIX_DIGEST]}
-    yield make_write(0, 2.5, compute_digest(b"the last call"), error=error, details=details)
+    yield make_write(0, 2.5, compute_digest(b"last call"), end=3.1, error=error, details=details)
     yield from (make_fault("power_cut", 3, 6), make_call("journal_loss", 0, 4, "evicted"))
     details = {"exports": [["file", exported_digest]], "ids": [], "digests": [OLD_DIGEST]}
     yield make_call("salvage", 0, 5, details={"damaged_paths": []} | details)

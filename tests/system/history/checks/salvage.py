@@ -13,14 +13,14 @@ def extract_digest(value):
     return match and match[1]
 
 
-def list_digests(call, value):
-    """A call that has failed, as at a crash, may have written only its first requests.
-
-    Each of those contents includes all earlier writes.
-    """
-    values = [value]
-    if call.error:
-        values += [call.details.get("partial_value"), *call.details.get("prefix_values", ())]
+def list_interrupted_prefixes(path_writes, loss, history):
+    """Returns the contents that the lost journal may hold after a part of a call that failed."""
+    drains = (each for each in history.list_successes("drain") if each.host == loss.host)
+    drain_time = max((drain.begin for drain in drains if drain.end < loss.begin), default=0)
+    values = []
+    for call, _ in path_writes:
+        if call.error and call.host == loss.host and drain_time < call.end < loss.end:
+            values += [call.details.get("partial_value"), *call.details.get("prefix_values", ())]
     return set(map(extract_digest, values)) - {None}
 
 
@@ -43,7 +43,7 @@ def check_salvages(history, report):
     for (loss, calls), salvage in zip(history.journal_losses.items(), history.by_kind["salvage"]):
         if not salvage.has_succeeded or loss.path == "outdated":
             continue
-        incomplete_paths = check_exports(loss, salvage, writes, report)
+        incomplete_paths = check_exports(loss, salvage, writes, history, report)
         kept_ids = logged_ids.union(salvage.details["ids"])
         for append in (call for call in calls if call.kind == "append"):
             is_kept = append.details["id"] in kept_ids or append.path in incomplete_paths
@@ -81,7 +81,11 @@ def list_possible_outcomes(write, path, path_writes, loss, salvage, history):
         if value is None and call.kind in ("rename", "publish_tree"):
             paths.update(map(get_path, call.writes))
         elif call.kind != "derived_change" or is_exported:  # A reverted file needs an export.
-            digests.update([extract_digest(value)], list_digests(call, value))
+            digests.add(extract_digest(value))
+    later_writes = [(call, value) for call, value in path_writes if call.begin >= write.end]
+    prefixes = list_interrupted_prefixes(later_writes, loss, history)
+    # Only an export proves that the prefix followed `write`, and not a reverted file.
+    digests.update(digest for _, digest in salvage.details["exports"] if digest in prefixes)
     return paths, digests
 
 
@@ -94,7 +98,7 @@ def list_surviving_digests(history, loss, salvage):
     return set(map(extract_digest, values))
 
 
-def check_exports(loss, salvage, writes, report):
+def check_exports(loss, salvage, writes, history, report):
     """Returns the paths of the files that are logged as damaged, or marked as incomplete."""
     incomplete_paths = set(salvage.details["damaged_paths"] if loss.path == "damaged" else ())
     for name, digest in salvage.details["exports"]:
@@ -102,7 +106,8 @@ def check_exports(loss, salvage, writes, report):
         if ".incomplete" in name:
             incomplete_paths.add(path)
             report.require(loss.path == "damaged", "salvage", f"{name} lacks data", loss, salvage)
-        elif digests := set().union(*(list_digests(*write) for write in writes[path])):
+        elif digests := {extract_digest(value) for _, value in writes[path]} - {None}:
+            digests |= list_interrupted_prefixes(writes[path], loss, history)
             description = f"the export {name} is {digest}, never written"
             report.require(digest in digests, "salvage", description, loss, salvage)
     return incomplete_paths
