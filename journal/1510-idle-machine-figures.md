@@ -91,6 +91,32 @@ Rows without a unit are node CPU seconds for each GB.
 - With the measured costs, 40 GB/s at 30% duplicates need 14 cores on each of 24 nodes, and 15 with a large index. The goal of 8 is **missed**.
   The sizing page had given 7, from older costs at 48 shards.
 
+## Small files, the journal and idle nodes
+
+A second machine of the same kind ran f3c939e2 and 1e118803 in the same way, after an untimed `write-0` of 512 MiB for each stream.
+It had no `rsync`, so `bench/host_speed.py` ended at that row in all six runs: **`rsync-new`, `rsync-existing` and `chown` are not measured** on an idle machine.
+
+| Row | 0.3.0 | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| `publish-1`, files/s | 86, 85, 81 | 197, 200, 210 | 2.35 | 2.5: **missed** |
+| `publish-4` | 177, 166, 169 | 293, 308, 322 | 1.82 | 1.7: met |
+| `frames` | 53, 50, 52 | 74, 74, 77 | 1.42 | 1.3: met |
+| `publish-1`, node CPU ms for each file | 5.085, 5.69, 6.287 | 2.752, 2.651, 2.396 | 0.47 | 0.5: met |
+| `publish-4`, the same | 3.351, 3.842, 3.827 | 2.143, 1.95, 1.793 | 0.51 | 0.5: **missed** |
+| 4 KiB write and `fsync` on a disk, calls/s | 1397, 1419, 1629 | 2471, 2685, 2772 | 1.89 | 1.7: met |
+| The same on busy cores | 442, 523, 321 | 713, 583, 576 | 1.32 | 3: **missed** |
+| Its p99 in ms | 8.411, 9.106, 9.436 | 4.941, 5.194, 5.819 | 0.57 | |
+| Untar on a disk, files/s | 773, 598, 719 | 952, 1070, 1028 | 1.43 | 1.5: **missed** |
+| The same on busy cores | 213, 172, 173 | 428, 307, 376 | 2.17 | 2.5: **missed** |
+| Cores that 96 idle nodes use | 5.068, 4.398, 4.439 | 1.5, 1.525, 1.39 | 0.34 | |
+| `frames`, node CPU ms for each file | 55.545, 61.333, 58.349 | 57.338, 54.641, 55 | 0.94 | |
+| `publish-1`, host CPU ms for each file | 19.209, 20.115, 20.539 | 11.376, 10.988, 10.553 | 0.55 | |
+| `publish-4`, the same | 7.34, 7.712, 7.877 | 4.692, 4.551, 4.267 | 0.59 | |
+| `frames`, the same | 39.636, 41.238, 40.55 | 36.948, 36.601, 35.688 | 0.90 | |
+| `fsync` on idle cores, median in ms | 0.573, 0.655, 0.575 | 0.376, 0.34, 0.328 | 0.59 | |
+| Its p99 | 2.517, 1.54, 1.463 | 0.898, 0.903, 0.887 | 0.58 | |
+| `fsync` on busy cores, median in ms | 0.64, 0.695, 0.693 | 0.424, 0.501, 0.501 | 0.72 | |
+
 ## Not measured
 
 The peers, bulk rows on a disk, a round trip of 0.2 ms, the hot directory with 800 hosts, the stored bytes of the corpus, and any other kernel.
