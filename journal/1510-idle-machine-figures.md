@@ -87,7 +87,7 @@ Rows without a unit are node CPU seconds for each GB.
 - **Random overwrites are 12% slower** at the median, and cost the host 18% more. The ranges overlap, and the rate is printed with only two digits.
 - **Duplicates cost the hosts 16% to 26% more CPU time.** That fits the polling of 1362, but was not isolated.
 - **Large files become visible later**: at 80% duplicates the median lag rose from 15 to 26 ms. That fits the merging of uploads, and was not isolated either.
-- `status` shows three replicas later after the last commit than it did, by about 0.1 to 0.4 s. We did not examine whether the copies or the command take longer.
+- `status` shows three replicas later after the last commit than it did, by up to 0.5 s. We did not examine whether the copies or the command take longer.
 - With the measured costs, 40 GB/s at 30% duplicates need 14 cores on each of 24 nodes, and 15 with a large index. The goal of 8 is **missed**.
   The sizing page had given 7, from older costs at 48 shards.
 
