@@ -255,6 +255,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1500](1500-where-the-time-goes.md) Where the main job's time goes at full size
 - [1502](1502-slowest-requests.md) The slowest requests under five faults, and a mark for a lasting delay
 - [1503](1503-export-of-an-interrupted-call.md) The audit rejected the export of an interrupted call (no bug)
+- [1510](1510-idle-machine-figures.md) Figures against 0.3.0 on an idle machine
 
 ## Bugs
 
