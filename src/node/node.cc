@@ -83,7 +83,8 @@ class HiveNode final : public Node {
     components_.endpoint = RpcEndpoint::Create(
         components_.environment, std::max(options.memory_bytes / 4, kMaxRpcPayloadSize));
     components_.endpoint->SetPermanentRevocationTimes(components_.revocations.revocation_times());
-    components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
+    components_.router =
+        ShardRouter::Create(*components_.endpoint, options.seed_map, /*keeps_splits=*/true);
     if (saved_map) components_.router->UpdateShardMap(*saved_map);
     components_.node_statuses = std::make_unique<NodeStatusCache>(*components_.router, Role::kNode);
     return components_.endpoint->Listen(options.listen_address.empty()

@@ -2,16 +2,17 @@
 
 #include <algorithm>
 
+#include "protocol/shard_split.h"
 #include "protocol/voter_roles.h"
 
 namespace hivefs {
 
 std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
   if (shard.positions) return shard.nodes;
-  // Rendezvous hashing: replacing one node changes at most one holder.
+  // Rendezvous hashing: replacing one node changes at most one holder, and a split changes none.
   const auto get_score = [&shard](NodeId node) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-    uint64_t score = (uint64_t{shard.id.value} << 32) | node.value;
+    uint64_t score = (uint64_t{GetOriginalShard(shard.id).value} << 32) | node.value;
     for (int round = 0; round < 3; ++round) score = (score ^ (score >> 29)) * kMultiplier;
     return score;
   };

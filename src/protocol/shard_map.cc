@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 namespace {
@@ -40,9 +41,7 @@ const ShardInfo& ShardMap::GetChunkShard(const ChunkHash& hash) const {
   return GetShardByRange(chunk_shards, hash.GetPrefix());
 }
 
-bool ShardMap::IsChunkShard(ShardId id) const {
-  return std::ranges::find(chunk_shards, id, &ShardInfo::id) != chunk_shards.end();
-}
+bool ShardMap::IsChunkShard(ShardId id) const { return !FindOverlappingShards(*this, id).empty(); }
 
 const ShardInfo* ShardMap::FindShard(ShardId id) const {
   if (id == control_shard.id) return &control_shard;
@@ -51,15 +50,10 @@ const ShardInfo* ShardMap::FindShard(ShardId id) const {
     const size_t index = shards->empty() ? 0 : id.value - shards->front().id.value;
     if (index < shards->size() && (*shards)[index].id == id) return &(*shards)[index];
   }
-  for (const auto* shards : {&metadata_shards, &chunk_shards}) {
-    if (shards->empty()) continue;
-    // The ids of a new pool are consecutive.
-    const size_t index = id.value - shards->front().id.value;
-    if (index < shards->size() && (*shards)[index].id == id) return &(*shards)[index];
-    const auto shard = std::ranges::find(*shards, id, &ShardInfo::id);
-    if (shard != shards->end()) return &*shard;
-  }
-  return nullptr;
+  const std::span<const ShardInfo> shards = FindOverlappingShards(*this, id);
+  if (!shards.empty()) return shards.front().id == id ? &shards.front() : nullptr;
+  const auto shard = std::ranges::find(metadata_shards, id, &ShardInfo::id);
+  return shard != metadata_shards.end() ? &*shard : nullptr;
 }
 
 bool ShardMap::HasNodeFlag(NodeId id, bool NodeInfo::* flag) const {

@@ -104,8 +104,9 @@ struct ShardMap {
   FeatureLevels GetLevels() const { return levels.value_or(FeatureLevels{}); }
   const ShardInfo& GetMetadataShard(InodeId inode) const;
   const ShardInfo& GetChunkShard(const ChunkHash& hash) const;
+  // Also true for a chunk shard that has been split, or that results from a split this map lacks.
   bool IsChunkShard(ShardId id) const;
-  // These return nullptr for an unknown id.
+  // These return nullptr for an unknown id, and FindShard for a shard that has been split.
   const ShardInfo* FindShard(ShardId id) const;
   const NodeInfo* FindNode(NodeId id) const;
   // Returns false for an unknown id.

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/shard_split.h"
+
 namespace hivefs {
 namespace {
 
@@ -16,12 +18,15 @@ bool HasValidPositions(const ShardMap& map, const ShardInfo& shard) {
 }  // namespace
 
 Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next) {
-  const auto get_range = [](const ShardInfo* shard) {
-    return std::tuple(shard->id, shard->range_begin, shard->range_end);
+  const auto get_range = [](const ShardInfo& shard) {
+    return std::tuple(shard.id, shard.range_begin, shard.range_end);
   };
   if (next.replica_count != current.replica_count ||
-      next.chunk_shards.size() != current.chunk_shards.size() ||
-      !std::ranges::equal(next.ListShards(), current.ListShards(), {}, get_range, get_range)) {
+      get_range(next.control_shard) != get_range(current.control_shard) ||
+      !std::ranges::equal(next.metadata_shards, current.metadata_shards, {}, get_range,
+                          get_range) ||
+      (!std::ranges::equal(next.chunk_shards, current.chunk_shards, {}, get_range, get_range) &&
+       !HasSameOriginalChunkShards(current, next))) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "shard map version {} differs from version {} in its shards or replica_count",
                      next.version, current.version);

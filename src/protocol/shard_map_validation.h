@@ -6,7 +6,7 @@ namespace hivefs {
 
 // Every process looks up shards and their nodes in its map without a check, and a map spreads to
 // all of them. So this fails unless `next` has the shards of `current`, each on distinct, known
-// nodes.
+// nodes. Either map may have splits of chunk shards that the other lacks.
 Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next);
 
 // An accepted loss raises a map's version to this multiple of the Unix time in seconds.

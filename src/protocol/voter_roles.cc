@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/shard_split.h"
+
 namespace hivefs {
 
 size_t GetMaxBaseVoterCount(const ShardMap& map, const ShardInfo& shard) {
@@ -15,8 +17,9 @@ std::span<const NodeId> GetBaseVoters(const ShardMap& map, const ShardInfo& shar
 }
 
 std::span<const NodeId> GetIndexOnlyVoters(const ShardMap& map, ShardId shard) {
-  if (!map.IsChunkShard(shard)) return {};
-  const ShardInfo& info = *map.FindShard(shard);
+  const std::span<const ShardInfo> shards = FindOverlappingShards(map, shard);
+  if (shards.empty()) return {};
+  const ShardInfo& info = shards.front();
   return std::span(info.nodes).subspan(GetBaseVoters(map, info).size());
 }
 

@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "protocol/shard_map_validation.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 namespace {
@@ -91,8 +92,9 @@ Task<Status> CollectRevocations(RpcEndpoint& endpoint, std::vector<std::string> 
 }  // namespace
 
 ShardMapCache::ShardMapCache(RpcEndpoint& endpoint, ShardMap map,
-                             std::vector<std::string> configured_addresses)
+                             std::vector<std::string> configured_addresses, bool keeps_splits)
     : endpoint_(endpoint),
+      keeps_splits_(keeps_splits),
       configured_addresses_(std::move(configured_addresses)),
       map_(std::make_shared<const ShardMap>(std::move(map))) {
   registration_ = endpoint_.Serve<ShardMapVersionRequest>(
@@ -120,6 +122,7 @@ void ShardMapCache::UpdateMap(ShardMap map) {
     spdlog::error("ignoring a shard map: {}", status.message());
     return;
   }
+  if (keeps_splits_) AddMissingSplits(*map_, map);
   const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
   UpdateEndpoint();
   if (const auto waiter = std::exchange(map_waiter_, std::nullopt)) waiter->SetValue();

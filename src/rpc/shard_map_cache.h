@@ -14,7 +14,8 @@ namespace hivefs {
 class ShardMapCache {
  public:
   // `configured_addresses` remain sources of the map after all nodes of `map` have been replaced.
-  ShardMapCache(RpcEndpoint& endpoint, ShardMap map, std::vector<std::string> configured_addresses);
+  ShardMapCache(RpcEndpoint& endpoint, ShardMap map, std::vector<std::string> configured_addresses,
+                bool keeps_splits);
 
   std::shared_ptr<const ShardMap> GetMap() const;
   // Has no effect unless `map` is newer.
@@ -34,6 +35,7 @@ class ShardMapCache {
   Task<> RefreshMap();
 
   RpcEndpoint& endpoint_;
+  const bool keeps_splits_;  // See ShardRouter::Create.
   const std::vector<std::string> configured_addresses_;
   mutable Mutex mutex_;
   std::shared_ptr<const ShardMap> map_ ABSL_GUARDED_BY(mutex_);

@@ -26,9 +26,9 @@ Duration ComputeRetryDelay(Duration failure_duration) {
 class CachingShardRouter final : public ShardRouter {
  public:
   CachingShardRouter(RpcEndpoint& endpoint, ShardMap map,
-                     std::vector<std::string> configured_addresses = {})
+                     std::vector<std::string> configured_addresses, bool keeps_splits)
       : endpoint_(endpoint),
-        map_cache_(endpoint, std::move(map), std::move(configured_addresses)) {}
+        map_cache_(endpoint, std::move(map), std::move(configured_addresses), keeps_splits) {}
 
   RpcEndpoint& GetEndpoint() override { return endpoint_; }
   std::shared_ptr<const ShardMap> GetShardMap() override { return map_cache_.GetMap(); }
@@ -242,8 +242,10 @@ class CachingShardRouter final : public ShardRouter {
 
 }  // namespace
 
-std::unique_ptr<ShardRouter> ShardRouter::Create(RpcEndpoint& endpoint, ShardMap initial_map) {
-  return std::make_unique<CachingShardRouter>(endpoint, std::move(initial_map));
+std::unique_ptr<ShardRouter> ShardRouter::Create(RpcEndpoint& endpoint, ShardMap initial_map,
+                                                 bool keeps_splits) {
+  return std::make_unique<CachingShardRouter>(endpoint, std::move(initial_map),
+                                              std::vector<std::string>(), keeps_splits);
 }
 
 Task<Result<std::unique_ptr<ShardRouter>>> ShardRouter::Connect(RpcEndpoint& endpoint,
@@ -254,7 +256,8 @@ Task<Result<std::unique_ptr<ShardRouter>>> ShardRouter::Connect(RpcEndpoint& end
     co_return Status(ErrorCode::kInvalidArgument, "no node address is configured");
   ShardMap map =
       HIVEFS_CO_TRY(co_await FetchShardMap(endpoint, addresses, deadline, minority_error));
-  co_return std::make_unique<CachingShardRouter>(endpoint, std::move(map), std::move(addresses));
+  co_return std::make_unique<CachingShardRouter>(endpoint, std::move(map), std::move(addresses),
+                                                 /*keeps_splits=*/false);
 }
 
 }  // namespace hivefs

@@ -13,7 +13,10 @@ namespace hivefs {
 // Caches the shard map and sends requests to shard leaders. Usable from any loop.
 class ShardRouter {
  public:
-  static std::unique_ptr<ShardRouter> Create(RpcEndpoint& endpoint, ShardMap initial_map);
+  // The map of a restored control group can lack splits for which nodes have cloned replicas. So a
+  // node passes `keeps_splits`, which adds the splits of the cached map to each newer one.
+  static std::unique_ptr<ShardRouter> Create(RpcEndpoint& endpoint, ShardMap initial_map,
+                                             bool keeps_splits = false);
   // Fetches the map from any of `addresses`. An error names each address and its failure.
   // A majority of `addresses` must answer, because a revoked node hides its revocation. With
   // `minority_error`, one answer suffices, and the error for a missing majority is stored there.
