@@ -8,6 +8,7 @@
 
 #include "protocol/chunk.h"
 #include "protocol/references.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 
@@ -60,7 +61,29 @@ struct IndexRecordsCommand {
   StoreChunksCommand store;
 };
 
+// The first command of a child's leader: hides the entries outside `range`, the range of `shard`.
+struct NarrowRangeCommand {
+  ShardId shard;
+  PrefixRange range;
+};
+
+struct ChunkTotals {
+  uint64_t chunk_count = 0;
+  uint64_t distinct_bytes = 0;
+  uint64_t condemned_count = 0;
+  uint64_t condemned_bytes = 0;
+  std::optional<uint64_t> unconverted_count;  // Present if the summary has a CodingSummary.
+};
+
+// Subtracts the hidden entries from the totals. It applies once after the NarrowRangeCommand of
+// `shard`, and not if the shard has become erasure-coded since the count.
+struct CorrectTotalsCommand {
+  ShardId shard;
+  ChunkTotals hidden;
+};
+
 using ChunkCommand = std::variant<StoreChunksCommand, ReviveChunksCommand, DeliverDeltasCommand,
-                                  SweepChunksCommand, StartRecountCommand, IndexRecordsCommand>;
+                                  SweepChunksCommand, StartRecountCommand, IndexRecordsCommand,
+                                  NarrowRangeCommand, CorrectTotalsCommand>;
 
 }  // namespace hivefs

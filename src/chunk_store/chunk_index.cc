@@ -30,6 +30,12 @@ void ChunkIndex::Reload() {
   uncounted_chunk_counts_.clear();
   summary_ = FindStoredValue<ChunkIndexSummary>(store_, kSummaryKey).value_or(ChunkIndexSummary());
   TakeValue(ValidateSummary(summary_));
+  table_.SetEntryRange(GetSplitSummary().range);
+}
+
+SplitSummary ChunkIndex::GetSplitSummary() const {
+  const ShardId original = GetOriginalShard(table_.GetShardId());
+  return summary_.split.value_or(SplitSummary{original, kAllPrefixes, original});
 }
 
 Result<std::string> ChunkIndex::NormalizeRow(std::string_view key, std::string_view value) {
@@ -199,6 +205,51 @@ std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command
   }
   SaveSummary();
   return deleted;
+}
+
+void ChunkIndex::NarrowRange(const NarrowRangeCommand& command) {
+  summary_.split = SplitSummary{command.shard, command.range, GetSplitSummary().counted_shard};
+  table_.SetEntryRange(command.range);
+  cache_.Clear();
+  SaveSummary();
+}
+
+// Later commands change only visible entries, so the difference stays valid.
+Task<Result<CorrectTotalsCommand>> ChunkIndex::PlanTotalsCorrection() const {
+  const auto hidden =
+      std::make_shared<ChunkTotals>(summary_.chunk_count, summary_.distinct_bytes,
+                                    summary_.condemned_count, summary_.condemned_bytes);
+  if (summary_.coding) hidden->unconverted_count = summary_.coding->unconverted_count;
+  const auto subtract_entry = [hidden](const TableRow& row) {
+    const TableValue& bytes = row.values[kEntryColumn];
+    const ChunkIndexEntry entry = bytes ? *Decode<ChunkIndexEntry>(*bytes) : ChunkIndexEntry();
+    if (entry.size == 0) return;
+    --hidden->chunk_count;
+    hidden->distinct_bytes -= entry.size;
+    if (hidden->unconverted_count && entry.layout && NeedsConversion(*entry.layout))
+      --*hidden->unconverted_count;
+    if (entry.condemned_epoch == 0) return;
+    --hidden->condemned_count;
+    hidden->condemned_bytes -= entry.size;
+  };
+  HIVEFS_CO_TRY(co_await table_.VisitRowsOnWorker(subtract_entry));
+  co_return CorrectTotalsCommand{table_.GetShardId(), *hidden};
+}
+
+void ChunkIndex::CorrectTotals(const CorrectTotalsCommand& command) {
+  const SplitSummary split = GetSplitSummary();
+  if (split.narrowed_shard != command.shard || split.counted_shard == command.shard ||
+      summary_.coding.has_value() != command.hidden.unconverted_count.has_value()) {
+    return;
+  }
+  summary_.split = SplitSummary{command.shard, split.range, command.shard};
+  summary_.chunk_count -= command.hidden.chunk_count;
+  summary_.distinct_bytes -= command.hidden.distinct_bytes;
+  summary_.condemned_count -= command.hidden.condemned_count;
+  summary_.condemned_bytes -= command.hidden.condemned_bytes;
+  if (summary_.coding)
+    summary_.coding->unconverted_count -= command.hidden.unconverted_count.value_or(0);
+  SaveSummary();
 }
 
 void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,

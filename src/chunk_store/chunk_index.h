@@ -24,6 +24,13 @@ struct CodingSummary {
   uint64_t unconverted_count = 0;  // See NeedsConversion.
 };
 
+// Which of a shard's ancestors its replicated state still describes.
+struct SplitSummary {
+  ShardId narrowed_shard;  // Entries exist only in `range`, the range of this shard.
+  PrefixRange range;
+  ShardId counted_shard;  // The totals include the entries that were hidden since this shard.
+};
+
 struct ChunkIndexSummary {
   uint32_t format_version = 3;
   uint64_t chunk_count = 0;
@@ -40,6 +47,7 @@ struct ChunkIndexSummary {
   CandidateQueue uploaded;  // Chunks that were stored with count 0.
   uint64_t sweep_end = 1;   // The running sweep takes the batches of `released` before this one.
   Extension<CodingSummary> coding;
+  Extension<SplitSummary> split;  // Absent until the first NarrowRangeCommand.
 
   CodingSummary GetCodingSummary() const { return coding.value_or(CodingSummary()); }
   bool IsRecounting() const { return swept_epoch < recount_epoch; }
@@ -60,6 +68,9 @@ class ChunkIndex {
   static Result<std::string> NormalizeRow(std::string_view key, std::string_view value);
 
   const ChunkIndexSummary& GetSummary() const { return summary_; }
+  // Until a child has applied its NarrowRangeCommand and CorrectTotalsCommand, these name
+  // ancestors.
+  SplitSummary GetSplitSummary() const;
   // Lookups block the loop, so a request first brings its entries into memory.
   Task<> PrefetchEntries(std::vector<ChunkHash> hashes) const;
   // All fields are 0 for an unknown hash. It omits the layout, which the cache does not keep.
@@ -80,6 +91,10 @@ class ChunkIndex {
   SweepChunksCommand PlanSweep(SweepChunksCommand command) const;
   // Returns the deleted chunks.
   std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);
+  void NarrowRange(const NarrowRangeCommand& command);
+  // Counts all entries on a worker. Requires that this shard's range has been narrowed.
+  Task<Result<CorrectTotalsCommand>> PlanTotalsCorrection() const;
+  void CorrectTotals(const CorrectTotalsCommand& command);
 
  private:
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);

@@ -16,6 +16,14 @@ constexpr Duration kRepairInterval = 1s;
 constexpr Duration kScrubInterval = 60s;
 constexpr uint64_t kScrubBatchCount = 16;
 constexpr std::string_view kScrubCursorKey = "s";
+constexpr Duration kSplitRetryInterval = 200ms;
+
+// Estimates the part of `shard` in a count that covers `counted_shard`, itself or an ancestor.
+uint64_t EstimateCount(uint64_t count, ShardId counted_shard, ShardId shard) {
+  for (; IsAncestorShard(counted_shard, shard); shard = GetParentShard(shard))
+    count = (count + 1) / 2;
+  return count;
+}
 
 }  // namespace
 
@@ -28,10 +36,12 @@ void ChunkShard::ServeRequest(
       }));
 }
 
-ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica)
+ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica,
+                       std::shared_ptr<const ShardMap> map)
     : registry_(registry),
-      container_state_(registry.GetContainerState(replica.GetShardId())),
-      context_(node, replica, container_state_->usage) {
+      container_state_(registry.ClaimContainerState(replica.GetShardId(),
+                                                    *FindPrefixRange(*map, replica.GetShardId()))),
+      context_(node, replica, std::move(map), container_state_->usage) {
   RpcEndpoint& endpoint = node.router.GetEndpoint();
   handlers_.push_back(endpoint.Serve<OfferRequest>(
       context_.id, std::bind_front(&ChunkUploadService::HandleOffer, &uploads_)));
@@ -68,6 +78,8 @@ std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
           [&](const ReviveChunksCommand& revival) { index.ReviveChunks(revival); },
           [&](const StartRecountCommand& start) { index.StartRecount(start); },
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
+          [&](const NarrowRangeCommand& narrowing) { index.NarrowRange(narrowing); },
+          [&](const CorrectTotalsCommand& correction) { index.CorrectTotals(correction); },
           [&](const SweepChunksCommand& sweep) {
             const std::vector<ChunkHash> deleted = index.SweepChunks(sweep);
             context_.table.StartPrefetch(deleted, kLocationColumn);
@@ -97,6 +109,24 @@ Status ChunkShard::VisitNormalizedRows(const SnapshotPart& part, RowVisitor visi
 
 void ChunkShard::StartLeading() {
   if (coded_) coded_->GetWriter().StartLeading();
+  leader_scope_.Spawn(CompleteSplit());
+}
+
+// No request waits for these commands: the other entries change only by the parent's candidates.
+Task<> ChunkShard::CompleteSplit() {
+  const ChunkIndex& index = context_.index;
+  while (index.GetSplitSummary().counted_shard != context_.id) {
+    Status status;
+    if (index.GetSplitSummary().narrowed_shard != context_.id) {
+      status = co_await context_.ProposeCommand(
+          NarrowRangeCommand{context_.id, context_.table.GetRange()});
+    } else if (const auto correction = co_await index.PlanTotalsCorrection(); correction.ok()) {
+      status = co_await context_.ProposeCommand(*correction);
+    } else {
+      status = correction.status();
+    }
+    if (!status.ok()) co_await SleepFor(kSplitRetryInterval);
+  }
 }
 
 void ChunkShard::ReloadState() {
@@ -107,17 +137,23 @@ void ChunkShard::ReloadState() {
 
 ChunkShardStatistics ChunkShard::GetStatistics() {
   const ChunkIndexSummary& summary = context_.index.GetSummary();
+  const ShardId totals_shard = context_.index.GetSplitSummary().counted_shard;
+  const ShardId usage_shard = context_.copies.GetCountedShard();
+  const auto estimate_total = [&](uint64_t count) {
+    return EstimateCount(count, totals_shard, context_.id);
+  };
+  const bool is_estimate = totals_shard != context_.id || usage_shard != context_.id;
   return {
       .shard = context_.id,
       .is_leader = context_.replica.IsLeader(),
-      .chunk_count = summary.chunk_count,
-      .distinct_bytes = summary.distinct_bytes,
-      .condemned_count = summary.condemned_count,
-      .condemned_bytes = summary.condemned_bytes,
+      .chunk_count = estimate_total(summary.chunk_count),
+      .distinct_bytes = estimate_total(summary.distinct_bytes),
+      .condemned_count = estimate_total(summary.condemned_count),
+      .condemned_bytes = estimate_total(summary.condemned_bytes),
       .candidate_batch_count = summary.released.GetBatchCount() + summary.uploaded.GetBatchCount(),
       .swept_epoch = summary.swept_epoch,
-      .held_count = context_.copies.GetCopyCount(),
-      .stored_bytes = context_.copies.GetStoredBytes(),
+      .held_count = EstimateCount(context_.copies.GetCopyCount(), usage_shard, context_.id),
+      .stored_bytes = EstimateCount(context_.copies.GetStoredBytes(), usage_shard, context_.id),
       .repair_count = context_.copies.GetRepairCount(),
       .unrepairable_count = repairer_.GetUnrepairableCount(),
       .is_complete = has_caught_up_ && repairer_.IsComplete(),
@@ -125,8 +161,9 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .data_loss_count = context_.replica.GetDataLossCount(),
       .loss_scan = context_.loss_scan,
       .is_recounting = summary.IsRecounting(),
-      .unconverted_count =
-          summary.coding ? summary.coding->unconverted_count : Extension<uint64_t>()};
+      .unconverted_count = summary.coding ? estimate_total(summary.coding->unconverted_count)
+                                          : Extension<uint64_t>(),
+      .is_estimate = is_estimate ? Extension<bool>(true) : std::nullopt};
 }
 
 Task<Status> ChunkShard::Settle(bool scrubs) {

@@ -17,7 +17,8 @@ namespace hivefs {
 // schedules their background work.
 class ChunkShard final : public StateMachine {
  public:
-  ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica);
+  ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica,
+             std::shared_ptr<const ShardMap> map);
   ~ChunkShard() override;
 
   std::any Apply(uint64_t log_index, const Buffer& command) override;
@@ -26,7 +27,7 @@ class ChunkShard final : public StateMachine {
                                  BufferList attachment) override;
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
   void StartLeading() override;
-  void StopLeading() override {}
+  void StopLeading() override { leader_scope_.CancelAll(); }
   Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
     return ChunkIndex::NormalizeRow(key, value);
   }
@@ -59,6 +60,8 @@ class ChunkShard final : public StateMachine {
   // Waits until this replica has applied every entry that committed before the call.
   Task<Status> CatchUpWithLeader();
   Task<> CatchUpAfterStart();
+  // On the leader of a child: limits the index and its totals to the shard's range.
+  Task<> CompleteSplit();
   Task<> ReleaseStagedCopies();
   Task<> RunRepairLoop();
   Task<> RunScrubLoop();
@@ -80,6 +83,7 @@ class ChunkShard final : public StateMachine {
   // Until then the index may lack chunks that the pool had before this replica was opened.
   bool has_caught_up_ = false;
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
+  TaskScope leader_scope_;
   TaskScope scope_;
 };
 

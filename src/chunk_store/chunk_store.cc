@@ -5,6 +5,7 @@
 #include "chunk_store/chunk_shard.h"
 #include "chunk_store/compactor.h"
 #include "chunk_store/container_recovery.h"
+#include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
@@ -69,8 +70,9 @@ class ChunkStoreImpl final : public ChunkStore {
     co_return Status();
   }
 
-  std::unique_ptr<StateMachine> CreateShard(Replica& replica) override {
-    return std::make_unique<ChunkShard>(node_, registry_, replica);
+  std::unique_ptr<StateMachine> CreateShard(Replica& replica,
+                                            std::shared_ptr<const ShardMap> map) override {
+    return std::make_unique<ChunkShard>(node_, registry_, replica, std::move(map));
   }
 
   void StartCompaction() override {
@@ -258,6 +260,12 @@ class ChunkStoreImpl final : public ChunkStore {
 };
 
 }  // namespace
+
+bool ChunkStore::InheritsLocalRow(const ShardInfo& child, std::string_view key) {
+  if (!key.starts_with(kRepairTag) && !key.starts_with(kOrphanTag)) return true;
+  const auto prefix = ParseKeyPart<uint16_t>(key, 1);
+  return prefix >= child.range_begin && prefix < child.range_end;
+}
 
 Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Environment& environment,
                                                            KeyValueStore& store,

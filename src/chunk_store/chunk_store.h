@@ -42,14 +42,18 @@ class ChunkStore {
                                                         ChunkStoreOptions options);
   virtual ~ChunkStore() = default;
 
-  // The StateMachineFactory of a chunk shard. Call it on the replica's loop.
-  virtual std::unique_ptr<StateMachine> CreateShard(Replica& replica) = 0;
+  // The StateMachineFactory of a chunk shard that `map` has. Call it on the replica's loop.
+  virtual std::unique_ptr<StateMachine> CreateShard(Replica& replica,
+                                                    std::shared_ptr<const ShardMap> map) = 0;
+  // The RaftLocalRowFilter of a chunk shard.
+  static bool InheritsLocalRow(const ShardInfo& child, std::string_view key);
   // Call it once, after opening every chunk shard that has stored state on this node.
   virtual void StartCompaction() = 0;
   // The open shards are those of a map that the control group has confirmed. From then on, bytes
   // that belong to no created shard are garbage.
   virtual void ConfirmPlacement() = 0;
-  // Call it after RaftHost::RemoveGroup. The shard's bytes become garbage.
+  // Call it after RaftHost::RemoveGroup, or once all children of `shard` are open. The bytes that
+  // no other shard uses become garbage.
   virtual void ForgetShard(ShardId shard) = 0;
 
   // Starts to use `directory`, which has no container, as the next disk of GetContainerTable.

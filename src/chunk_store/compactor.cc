@@ -331,16 +331,18 @@ Task<uint64_t> ContainerCompactor::VisitRecords(ContainerId container,
                                                 CopyVisitor visit) {
   uint64_t total_bytes = 0;
   while (!records.empty()) {
-    std::map<ShardId, std::vector<ChunkHash>> shard_hashes;
-    for (uint64_t count = 0, size = 0;
-         !records.empty() && count < kMoveWindowCount && size < kMoveWindowBytes;
-         ++count, records = records.subspan(1)) {
-      size += records.front().location.stored_size;
-      shard_hashes[records.front().shard].push_back(records.front().hash);
+    size_t count = 0;
+    for (uint64_t size = 0;
+         count < std::min(records.size(), kMoveWindowCount) && size < kMoveWindowBytes; ++count) {
+      size += records[count].location.stored_size;
     }
+    const auto shard_records = registry_.GroupRecords(records.first(count));
+    records = records.subspan(count);
     std::vector<Future<std::optional<uint64_t>>> visits;
-    visits.reserve(shard_hashes.size());
-    for (auto& [id, hashes] : shard_hashes) {
+    visits.reserve(shard_records.size());
+    for (const auto& [id, window] : shard_records) {
+      std::vector<ChunkHash> hashes(window.size());
+      std::ranges::transform(window, hashes.begin(), &ScannedRecord::hash);
       visits.push_back(registry_.RunOnShard(
           id, [container, visit, hashes = std::move(hashes)](ChunkShard& shard) {
             return visit(shard, container, hashes);

@@ -237,9 +237,9 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
       [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
   const std::shared_ptr<const ShardMap> map = node_.router.GetShardMap();
   for (const std::optional<ChunkShardStatistics>& shard : shards) {
-    if (!shard) co_return Evidence::kNone;
-    const bool is_leaving =
-        std::ranges::count(map->FindShard(shard->shard)->leaving_nodes, node_.options.node) != 0;
+    const ShardInfo* info = shard ? map->FindShard(shard->shard) : nullptr;
+    if (!shard || info == nullptr) co_return Evidence::kNone;  // It is being split.
+    const bool is_leaving = ContainsNode(info->leaving_nodes, node_.options.node);
     if (!is_leaving && shard->applied_index <= kRaftBootstrapPosition.index)
       co_return Evidence::kNone;
     if (is_leaving) leaving_shards.insert(shard->shard);
@@ -297,7 +297,8 @@ Task<std::map<ShardId, uint64_t>> ContainerVerifier::FetchUnscannedLossCounts() 
   std::map<ShardId, uint64_t> loss_counts;
   const std::shared_ptr<const ShardMap> map = node_.router.GetShardMap();
   for (const ShardId id : registry_.ListShards()) {
-    if (!ContainsNode(map->FindShard(id)->leaving_nodes, node_.options.node)) continue;
+    const ShardInfo* info = map->FindShard(id);
+    if (info == nullptr || !ContainsNode(info->leaving_nodes, node_.options.node)) continue;
     const Result<ChunkShardStatistics> leader = co_await FetchLeaderStatistics(node_.router, id);
     if (!leader.ok() || leader->data_loss_count == 0) continue;
     const std::optional<LossScanResult> scan = co_await registry_.RunOnShard(
@@ -335,6 +336,10 @@ Task<Result<uint64_t>> ContainerVerifier::AwaitFreshEpoch(std::set<ShardId> shar
   for (const TimePoint deadline = GetTime() + kEpochRequestInterval;;) {
     co_await SleepFor(kLeaderPollInterval);
     if (co_await HaveLeadersSwept(shards, epoch)) co_return epoch;
+    for (const ShardId id : shards) {
+      if (IsShardSplit(*node_.router.GetShardMap(), id))
+        co_return MakeError(ErrorCode::kShardSplit, "shard {} has been split", id);
+    }
     if (GetTime() < deadline) continue;
     // A new control leader has forgotten the request.
     const auto status =
@@ -414,13 +419,9 @@ Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evi
                                              uint64_t required_epoch, std::set<ShardId> shards) {
   const auto file = HIVEFS_CO_TRY(co_await node_.containers.OpenContainer(container));
   const ContainerContents contents = HIVEFS_CO_TRY(co_await ScanContainer(file, container));
-  std::map<ShardId, Records> shard_records;
-  for (const ScannedRecord& record : contents.records) {
-    if (shards.empty() || shards.contains(record.shard))
-      shard_records[record.shard].push_back(record);
-  }
   std::map<ShardId, Future<std::optional<Result<uint64_t>>>> adoptions;
-  for (auto& [id, records] : shard_records) {
+  for (auto& [id, records] : registry_.GroupRecords(contents.records)) {
+    if (!shards.empty() && !shards.contains(id)) continue;
     adoptions.emplace(
         id, registry_.RunOnShard(
                 id, [evidence, required_epoch, records = std::move(records)](ChunkShard& shard) {
@@ -432,8 +433,11 @@ Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evi
   for (const auto& [id, adoption] : adoptions) {
     const std::optional<Result<uint64_t>> count = co_await adoption;
     if (!count) {
-      // A shard that has moved to other nodes is no longer listed.
-      if (std::ranges::binary_search(registry_.ListShards(), id))
+      // A shard that has moved to other nodes is no longer listed, nor is a child of it.
+      const auto has_records = [&parent = id](ShardId other) {
+        return other == parent || IsAncestorShard(parent, other);
+      };
+      if (std::ranges::any_of(registry_.ListShards(), has_records))
         status = MakeError(ErrorCode::kUnavailable, "the replica of shard {} has closed", id);
     } else if (count->ok()) {
       adopted_count += **count;

@@ -1,13 +1,15 @@
 #include "chunk_store/copy_table.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
 constexpr std::string_view kFlagsKey = "f";
+constexpr std::string_view kCountedShardKey = "i";
 constexpr char kEndOffsetTag = 'e';
-constexpr char kRepairTag = 'r';
 constexpr char kUsageTag = 'u';
 constexpr size_t kMaxSparseHashCount = 65536;
 constexpr size_t kMaxListedRepairCount = 16384;
@@ -24,7 +26,9 @@ CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& conta
       table_(table),
       containers_(containers),
       usage_(usage),
-      flags_(FindStoredValue<Flags>(store, kFlagsKey).value_or(Flags())) {
+      flags_(FindStoredValue<Flags>(store, kFlagsKey).value_or(Flags())),
+      counted_shard_(FindStoredValue<ShardId>(store, kCountedShardKey)
+                         .value_or(GetOriginalShard(table.GetShardId()))) {
   const ContainerUsageMap previous_usage = std::exchange(usage_, {});
   ScanTable(store_, kUsageTag, [&](std::string_view key, std::string_view value) {
     const ContainerId container{ParseKeyPart<uint64_t>(key, 1)};
@@ -113,6 +117,7 @@ void CopyTable::EnqueueRepair(const ChunkHash& hash) {
 }
 
 void CopyTable::EnqueueNewRepair(const ChunkHash& hash) {
+  if (!table_.GetRange().Contains(hash)) return;
   store_.Put(MakeKey(kRepairTag, hash), "");
   ++repair_count_;
   work_requested_.NotifyAll();
@@ -175,27 +180,54 @@ void CopyTable::BeginReconciliation() { flags_since_reconciliation_began_ = {}; 
 
 void CopyTable::FinishReconciliation() { SetFlags(flags_since_reconciliation_began_); }
 
+// Later changes concern only visible locations, so the difference stays valid.
+Task<> CopyTable::RecountUsage() {
+  using UsageMap = absl::flat_hash_map<ContainerId, ContainerUsage>;
+  const auto hidden = std::make_shared<UsageMap>(usage_.begin(), usage_.end());
+  const auto subtract_location = [hidden](const TableRow& row) {
+    const TableValue& bytes = row.values[kLocationColumn];
+    if (!bytes) return;
+    const ChunkLocation location = *Decode<ChunkLocation>(*bytes);
+    ContainerUsage& usage = (*hidden)[location.container];
+    --usage.copy_count;
+    usage.stored_bytes -= location.stored_size;
+  };
+  if (!hidden->empty()) {
+    if (!(co_await table_.VisitRowsOnWorker(subtract_location)).ok()) co_return;
+  }
+  // These writes reach the disk atomically, so a restart subtracts nothing twice.
+  for (const auto& [container, usage] : ContainerUsageMap(hidden->begin(), hidden->end())) {
+    if (usage.copy_count != 0) AddUsage(container, usage, -1);
+  }
+  counted_shard_ = table_.GetShardId();
+  store_.Put(kCountedShardKey, EncodeToString(counted_shard_));
+}
+
 void CopyTable::InsertLocation(const ChunkHash& hash, const ChunkLocation& location) {
+  if (!table_.GetRange().Contains(hash)) return;
   table_.PutValue(hash, kLocationColumn, EncodeToString(location));
   if (flags_.is_sparse && sparse_hashes_.size() < kMaxSparseHashCount) sparse_hashes_.insert(hash);
   CountLocation(location, 1);
 }
 
 void CopyTable::CountLocation(const ChunkLocation& location, int sign) {
-  const ContainerUsage copy{.copy_count = 1, .stored_bytes = location.stored_size};
-  containers_.AddLiveBytes(location.container, sign * copy.GetLiveBytes());
-  copy_count_ += sign;
-  stored_bytes_ += sign * int64_t{location.stored_size};
-  if (unsaved_container_ != location.container) SaveUsage();
-  unsaved_container_ = location.container;
-  ContainerUsage& usage = usage_[location.container];
-  usage.copy_count += sign;
-  usage.stored_bytes += sign * location.stored_size;
   uint32_t& end_offset = end_offsets_[location.container];
   end_offset = std::max(end_offset, location.offset + location.stored_size);
+  AddUsage(location.container, {.copy_count = 1, .stored_bytes = location.stored_size}, sign);
+}
+
+void CopyTable::AddUsage(ContainerId container, ContainerUsage change, int sign) {
+  containers_.AddLiveBytes(container, sign * change.GetLiveBytes());
+  copy_count_ += sign * int64_t{change.copy_count};
+  stored_bytes_ += sign * int64_t{change.stored_bytes};
+  if (unsaved_container_ != container) SaveUsage();
+  unsaved_container_ = container;
+  ContainerUsage& usage = usage_[container];
+  usage.copy_count += sign * change.copy_count;
+  usage.stored_bytes += sign * change.stored_bytes;
   if (usage.copy_count == 0) {
-    usage_.erase(location.container);
-    end_offsets_.erase(location.container);
+    usage_.erase(container);
+    end_offsets_.erase(container);
   }
   if (!is_batching_) SaveUsage();
 }

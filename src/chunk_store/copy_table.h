@@ -25,6 +25,7 @@ using ContainerUsageMap = absl::btree_map<ContainerId, ContainerUsage>;
 
 // The local state of one chunk shard replica: the locations of its copies, and its repair queue.
 // A damaged copy keeps its location until it is replaced, in case the read error was transient.
+// Changes for hashes outside the table's range, which the log of a parent has, are ignored.
 class CopyTable {
  public:
   // `usage` is what `containers` counts as live for this shard. It outlives the replica.
@@ -82,6 +83,11 @@ class CopyTable {
   void BeginReconciliation();
   void FinishReconciliation();
 
+  // The child of a split inherits its parent's usage as an upper bound. So until RecountUsage this
+  // is an ancestor, whose copies the usage and the counts below include.
+  ShardId GetCountedShard() const { return counted_shard_; }
+  Task<> RecountUsage();
+
   bool UsesContainer(ContainerId container) const { return usage_.contains(container); }
   uint64_t GetCopyCount() const { return copy_count_; }
   uint64_t GetStoredBytes() const { return stored_bytes_; }
@@ -99,6 +105,7 @@ class CopyTable {
   void InsertLocation(const ChunkHash& hash, const ChunkLocation& location);
   // `sign` is 1 or -1.
   void CountLocation(const ChunkLocation& location, int sign);
+  void AddUsage(ContainerId container, ContainerUsage change, int sign);
   void SaveUsage();
   void SetFlags(Flags flags);
 
@@ -111,6 +118,7 @@ class CopyTable {
   std::optional<ContainerId> unsaved_container_;
   bool is_batching_ = false;
   Flags flags_;
+  ShardId counted_shard_;
   Flags flags_since_reconciliation_began_;
   // Chunks whose copies were added while sparse. If they are all, a listing needs no table scan.
   absl::btree_set<ChunkHash> sparse_hashes_;

@@ -20,7 +20,7 @@ size_t HolderMonitor::CountCompletePeers() {
 
 Task<> HolderMonitor::QueryPeersWhileNeeded() {
   while (GetTime() < demand_time_ + kConfirmationLifetime) {
-    const std::shared_ptr<const ShardMap> map = shard_.node.router.GetShardMap();
+    const std::shared_ptr<const ShardMap> map = shard_.GetShardMap();
     const ConfirmCopiesRequest request{.map_version = map->version,
                                        .applied_index = shard_.replica.GetAppliedIndex()};
     for (const NodeId holder : GetHolderNodes(*map, *map->FindShard(shard_.id))) {

@@ -42,7 +42,7 @@ bool NeedsShortBatches(const ChunkNodeContext& node) {
 
 // Leaves `round_trip_time` unchanged if no other replica answers.
 Task<> MeasureRoundTrip(ChunkShardContext& shard, Duration& round_trip_time) {
-  const std::shared_ptr<const ShardMap> map = shard.node.router.GetShardMap();
+  const std::shared_ptr<const ShardMap> map = shard.GetShardMap();
   for (const NodeId peer : map->FindShard(shard.id)->ListReplicaNodes()) {
     if (peer == shard.node.options.node) continue;
     const TimePoint start_time = GetTime();
@@ -97,6 +97,7 @@ Task<Status> ChunkRepairer::RunPass() {
   is_waiting_for_peer_ = false;
   refused_bytes_ = 0;
   write_status_ = {};
+  if (shard_.copies.GetCountedShard() != shard_.id) co_await shard_.copies.RecountUsage();
   shard_.RefreshPlacement();
   while ((shard_.copies.NeedsReconciliation() && shard_.CanDropUnindexedCopies()) ||
          (shard_.copies.IsSparse() && shard_.IsHolder())) {

@@ -17,14 +17,21 @@ IndexMemory GetShardIndexMemory(ChunkNodeContext& node) {
 }  // namespace
 
 ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& raft_replica,
-                                     ContainerUsageMap& usage)
+                                     std::shared_ptr<const ShardMap> map, ContainerUsageMap& usage)
     : node(node_context),
       replica(raft_replica),
       id(replica.GetShardId()),
       is_coded(node.router.GetShardMap()->erasure_code.has_value()),
-      table(node.environment, node.runs, replica.GetLocalStore(), id, GetShardIndexMemory(node)),
+      table(node.environment, node.runs, replica.GetLocalStore(), id, GetShardIndexMemory(node),
+            *FindPrefixRange(*map, id)),
       index(replica.GetStore(), table, GetShardIndexMemory(node).entry_cache_bytes),
-      copies(replica.GetLocalStore(), table, node.containers, usage) {}
+      copies(replica.GetLocalStore(), table, node.containers, usage),
+      map_(std::move(map)) {}
+
+std::shared_ptr<const ShardMap> ChunkShardContext::GetShardMap() {
+  RefreshPlacement();
+  return map_;
+}
 
 const ShardInfo& ChunkShardContext::GetShardInfo() {
   RefreshPlacement();
@@ -45,9 +52,9 @@ Status ChunkShardContext::CheckHashes(const std::vector<ChunkHash>& hashes) {
     return MakeError(ErrorCode::kInvalidArgument, "the request has {} chunks; the limit is {}",
                      hashes.size(), kMaxRequestChunkCount);
   }
-  const ShardInfo& info = GetShardInfo();
+  RefreshPlacement();
   for (const ChunkHash& hash : hashes) {
-    if (hash.GetPrefix() < info.range_begin || hash.GetPrefix() >= info.range_end) {
+    if (!table.GetRange().Contains(hash)) {
       return MakeError(ErrorCode::kInvalidArgument, "chunk {} does not belong to shard {}",
                        hash.ToHex(), id);
     }
@@ -56,6 +63,7 @@ Status ChunkShardContext::CheckHashes(const std::vector<ChunkHash>& hashes) {
 }
 
 void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
+  if (!table.GetRange().Contains(hash)) return;
   if (IsHolder()) {
     copies.EnqueueRepair(hash);
   } else {
@@ -65,7 +73,7 @@ void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
 
 std::optional<RecordAssignment> ChunkShardContext::FindAssignment(const ChunkHash& hash,
                                                                   const ChunkLayout& layout) {
-  if (!map_) RefreshPlacement();
+  if (info_ == nullptr) RefreshPlacement();
   if (!position_) return std::nullopt;
   return GetRecordAssignment(GetErasureCode(*map_), hash, layout, *position_);
 }
@@ -105,7 +113,7 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
   }
   const std::vector<Result<ConfirmCopiesReply>> replies = co_await AwaitAll(std::move(calls));
   RefreshPlacement();
-  if (map_->version != request.map_version) co_return is_confirmed;
+  if (node.router.GetShardMap()->version != request.map_version) co_return is_confirmed;
   for (size_t hash_index = 0; hash_index < is_confirmed.size(); ++hash_index) {
     const auto copy_count = std::ranges::count_if(replies, [&](const auto& reply) {
       return reply.ok() && hash_index < reply->is_held.size() && reply->is_held[hash_index] != 0;
@@ -130,10 +138,10 @@ Task<Status> ChunkShardContext::ProposeCommand(ChunkCommand command, BufferList 
 
 void ChunkShardContext::RefreshPlacement() {
   std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
-  if (map == map_) return;
+  if (map != map_ && map->FindShard(id) == nullptr) map = map_;
+  if (map == map_ && info_ != nullptr) return;
   map_ = std::move(map);
   info_ = map_->FindShard(id);
-  HIVEFS_CHECK(info_ != nullptr, "shard {} is not in the shard map", id);
   holders_ = GetHolderNodes(*map_, *info_);
   std::vector<NodeId> sources = info_->ListReplicaNodes();
   std::erase_if(sources,

@@ -12,10 +12,13 @@ namespace hivefs {
 // The state that the components of one chunk shard replica share.
 class ChunkShardContext {
  public:
+  // `map` has the shard.
   ChunkShardContext(ChunkNodeContext& node_context, Replica& raft_replica,
-                    ContainerUsageMap& usage);
+                    std::shared_ptr<const ShardMap> map, ContainerUsageMap& usage);
 
-  // This shard in the node's current map. Valid until the next call.
+  // The node's current map, or the last one with this shard if that has been split.
+  std::shared_ptr<const ShardMap> GetShardMap();
+  // This shard in that map. Valid until the next call.
   const ShardInfo& GetShardInfo();
   bool IsHolder();
   bool IsLeaving();
@@ -64,7 +67,7 @@ class ChunkShardContext {
   void RefreshPosition();
 
   std::shared_ptr<const ShardMap> map_;
-  const ShardInfo* info_ = nullptr;
+  const ShardInfo* info_ = nullptr;  // Set by the first RefreshPlacement.
   std::optional<uint32_t> position_;
   std::vector<NodeId> holders_;
   std::vector<NodeId> source_nodes_;  // The replicas whose nodes are not lost.

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/mutex.h"
@@ -24,6 +25,9 @@ class ChunkShardRegistry {
  public:
   // Registers `id` if it is unknown.
   std::shared_ptr<ShardContainerState> GetContainerState(ShardId id);
+  // For a replica that opens. It also takes over the staged copies in `range` from its closed
+  // parent, and from any ancestor or descendant that recovered records name.
+  std::shared_ptr<ShardContainerState> ClaimContainerState(ShardId id, PrefixRange range);
   void AttachShard(ShardId id, ChunkShard& shard, TaskScope& scope);
   void DetachShard(ShardId id);
   // Turns the records of a detached shard into garbage.
@@ -31,6 +35,10 @@ class ChunkShardRegistry {
   // Forgets the shards that only recovered records have named.
   void ForgetUnopenedShards();
   std::vector<ShardId> ListShards() const;
+  // Groups `records` by the shard whose range has their hash, and omits those that have none. A
+  // record's header may name an ancestor or a descendant of that shard.
+  std::map<ShardId, std::vector<ScannedRecord>> GroupRecords(
+      std::span<const ScannedRecord> records) const;
 
   // Runs the coroutine `function` with the shard, on its loop. The result is nullopt if the shard
   // is detached before the function returns.
@@ -67,6 +75,7 @@ class ChunkShardRegistry {
     std::shared_ptr<ShardContainerState> state = std::make_shared<ShardContainerState>();
     ChunkShard* shard = nullptr;
     TaskScope* scope = nullptr;
+    PrefixRange range;  // Empty until the shard opens.
     bool was_opened = false;
   };
 

@@ -1,6 +1,7 @@
 #include "chunk_store/space_monitor.h"
 
 #include "async/wait.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 namespace {
@@ -50,7 +51,8 @@ bool ExceedsReserve(const ShardMap& map, NodeId node, const NodeStatus& status) 
 Task<SpaceLevel> SpaceMonitor::CheckSpace(ShardId shard, uint64_t upload_bytes) {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   SpaceLevel level = SpaceLevel::kAvailable;
-  for (const NodeId node : map->FindShard(shard)->nodes) {
+  // A shard that has just been split has the nodes of its children.
+  for (const NodeId node : FindOverlappingShards(*map, shard).front().nodes) {
     NodeStatus status = statuses_.ChargeBytes(node, upload_bytes);
     if (NeedsReport(*map, status)) {
       status = co_await WaitForReport(node, status, upload_bytes > 0);

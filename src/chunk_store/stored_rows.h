@@ -11,6 +11,10 @@
 
 namespace hivefs {
 
+// The keys of a replica's local store in which a hash follows the tag. A split divides these rows.
+inline constexpr char kRepairTag = 'r';
+inline constexpr char kOrphanTag = 'o';
+
 // The key-value store has checksums, so a value that does not decode is a fatal error.
 template <typename Value>
 std::optional<Value> FindStoredValue(ShardStore& store, std::string_view key) {

@@ -7,6 +7,7 @@
 #include "metadata/metadata_shard.h"
 #include "node/data_loss_reporter.h"
 #include "protocol/shard_map_validation.h"
+#include "protocol/shard_split.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -39,12 +40,12 @@ void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas)
   if (applied_map_ != components_.router->GetShardMap()) return;
   if (!has_deferred_replicas_) components_.chunk_store->ConfirmPlacement();
   for (const RaftReplicaStatus& replica : replicas) {
-    if (replica.role != RaftRole::kLeader) continue;
-    const ShardInfo& shard = *applied_map_->FindShard(replica.shard);
+    const ShardInfo* shard = applied_map_->FindShard(replica.shard);
+    if (replica.role != RaftRole::kLeader || shard == nullptr) continue;
     // Such a voter must first become a leaving node, which keeps its chunks until they are copied.
     if (!ListUnassignedVoters(*applied_map_, replica).empty()) continue;
-    if (!HasMembership(replica, shard.nodes) && changing_shards_.insert(shard.id).second) {
-      tasks_.Spawn(ChangeMembership(shard));
+    if (!HasMembership(replica, shard->nodes) && changing_shards_.insert(shard->id).second) {
+      tasks_.Spawn(ChangeMembership(*shard));
     }
   }
 }
@@ -100,11 +101,7 @@ Task<> Reconciler::ExchangeShardMapWithPeer() {
   components_.router->UpdateShardMap(*std::move(map));
 }
 
-Task<Status> Reconciler::ApplyShardMap() {
-  const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
-  const uint64_t confirmed_version = confirmed_map_version_;
-  const NodeId node = components_.options.id;
-  RaftHost& raft = *components_.raft;
+Task<Status> Reconciler::PersistShardMap(std::shared_ptr<const ShardMap> map) {
   // This precedes SaveShardMap, which fails while the first disk is detached.
   if (map != applied_map_) co_await components_.revocations.SaveRevocations(map);
   if (map->version > saved_map_version_) {
@@ -114,6 +111,17 @@ Task<Status> Reconciler::ApplyShardMap() {
   // Not ShardMap::last_node_id, which an accepted loss raises without adding a node.
   const NodeId highest_node_id = std::ranges::max_element(map->nodes, {}, &NodeInfo::id)->id;
   co_await components_.restore_detector.RecordLastNodeId(highest_node_id);
+  co_return Status();
+}
+
+Task<Status> Reconciler::ApplyShardMap() {
+  const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
+  const uint64_t confirmed_version = confirmed_map_version_;
+  const NodeId node = components_.options.id;
+  RaftHost& raft = *components_.raft;
+  HIVEFS_CO_TRY(co_await PersistShardMap(map));
+  // Splits are permanent, so they need no confirmation of the map.
+  HIVEFS_CO_TRY(co_await SplitReplicas(map));
 
   // An unconfirmed map may be older than the stored replicas, so it removes none. Nor does it start
   // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map
@@ -124,7 +132,13 @@ Task<Status> Reconciler::ApplyShardMap() {
   bool has_deferred_replicas = false;
   uint64_t unbootstrapped_shard_count = 0;
   std::vector<ShardId> unassigned_shards;
+  std::vector<ShardId> unmapped_shards;
   for (const ShardInfo* shard : map->ListShards()) {
+    // The map is older than the store. The control leader adds the split of a reported child.
+    if (raft.IsGroupSplit(shard->id)) {
+      unmapped_shards.push_back(GetChildShards(shard->id).front());
+      continue;
+    }
     const bool is_assigned = shard->HasReplicaOn(node);
     const bool has_replica =
         raft.IsGroupOpen(shard->id) || std::ranges::binary_search(stored_shards, shard->id);
@@ -143,10 +157,11 @@ Task<Status> Reconciler::ApplyShardMap() {
     } else if (!is_assigned) {
       unassigned_shards.push_back(shard->id);
     } else if (!raft.IsGroupOpen(shard->id)) {
-      HIVEFS_CO_TRY(co_await OpenReplica(*map, *shard));
+      HIVEFS_CO_TRY(co_await OpenReplica(map, *shard));
     }
   }
   HIVEFS_CO_TRY(co_await RemoveObsoleteReplicas(std::move(unassigned_shards)));
+  retained_shards_.insert(unmapped_shards.begin(), unmapped_shards.end());
   has_deferred_replicas |= !retained_shards_.empty() || unbootstrapped_shard_count != 0;
   if (std::exchange(unbootstrapped_shard_count_, unbootstrapped_shard_count) == 0)
     LogBootstrapWait(*map, node, unbootstrapped_shard_count);
@@ -182,7 +197,8 @@ Task<Status> Reconciler::RemoveObsoleteReplicas(std::vector<ShardId> shards) {
   for (size_t index = 0; index < shards.size(); ++index) {
     const ShardId shard = shards[index];
     const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
-    if (outcomes[index].ok() && !map->FindShard(shard)->HasReplicaOn(components_.options.id)) {
+    const ShardInfo* info = map->FindShard(shard);
+    if (outcomes[index].ok() && info != nullptr && !info->HasReplicaOn(components_.options.id)) {
       HIVEFS_CO_TRY(co_await raft.RemoveGroup(shard));
       if (map->IsChunkShard(shard)) components_.chunk_store->ForgetShard(shard);
       spdlog::info("removed the replica of shard {}", shard);
@@ -197,10 +213,45 @@ Task<Status> Reconciler::RemoveObsoleteReplicas(std::vector<ShardId> shards) {
   co_return Status();
 }
 
-Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard) {
-  const bool is_chunk_shard = map.IsChunkShard(shard.id);
-  const auto create_state_machine = [&parts = components_, is_chunk_shard](Replica& replica) {
-    if (is_chunk_shard) return parts.chunk_store->CreateShard(replica);
+Task<Status> Reconciler::SplitReplicas(std::shared_ptr<const ShardMap> map) {
+  std::vector<RaftGroupSplit> splits;
+  for (const ShardId shard : components_.raft->ListStoredGroups()) {
+    if (!IsShardSplit(*map, shard)) continue;
+    RaftGroupSplit& split = splits.emplace_back(shard);
+    for (const ShardInfo& child : FindOverlappingShards(*map, shard))
+      split.children.push_back(child.id);
+    split.inherits_local_row = [map](ShardId child, std::string_view key) {
+      return ChunkStore::InheritsLocalRow(*map->FindShard(child), key);
+    };
+    split.factory = MakeChunkShardFactory(map);
+  }
+  if (splits.empty()) co_return Status();
+  const TimePoint start_time = GetTime();
+  HIVEFS_CO_TRY(co_await components_.raft->SplitGroups(splits));
+  for (const RaftGroupSplit& split : splits) {
+    // Open children now keep the parent's runs and records. Closed ones imply that compaction has
+    // not started, and claim the recovered records when they open.
+    if (components_.raft->IsGroupOpen(split.children.front()))
+      components_.chunk_store->ForgetShard(split.parent);
+    spdlog::info("split the replica of shard {} into shards {} in {} ms", split.parent,
+                 fmt::join(split.children, ", "), (GetTime() - start_time) / 1ms);
+  }
+  co_return Status();
+}
+
+StateMachineFactory Reconciler::MakeChunkShardFactory(std::shared_ptr<const ShardMap> map) const {
+  return [&chunk_store = *components_.chunk_store, map = std::move(map)](Replica& replica) {
+    return chunk_store.CreateShard(replica, map);
+  };
+}
+
+Task<Status> Reconciler::OpenReplica(const std::shared_ptr<const ShardMap>& map,
+                                     const ShardInfo& shard) {
+  if (map->IsChunkShard(shard.id)) {
+    return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard),
+                                       MakeChunkShardFactory(map));
+  }
+  const auto create_state_machine = [&parts = components_](Replica& replica) {
     if (replica.GetShardId() == kControlShard) {
       return CreateControlShard(parts.environment, *parts.router, replica, parts.options.control,
                                 AuditDamage);
@@ -214,9 +265,11 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
 // Empty unless the shard may never have run, in which case this node helps to bootstrap it.
 std::vector<NodeId> Reconciler::GetInitialVoters(const ShardInfo& shard) const {
   const ShardMap& seed_map = components_.options.seed_map;
-  const std::vector<NodeId>& voters = seed_map.FindShard(shard.id)->nodes;
-  const bool is_unmoved = seed_map.version == 1 && shard.leaving_nodes.empty() &&
-                          std::ranges::is_permutation(voters, shard.nodes);
+  if (seed_map.version != 1) return {};
+  // A child continues the log of its original shard, which begins with these voters.
+  const std::vector<NodeId>& voters = seed_map.FindShard(GetOriginalShard(shard.id))->nodes;
+  const bool is_unmoved =
+      shard.leaving_nodes.empty() && std::ranges::is_permutation(voters, shard.nodes);
   return is_unmoved ? voters : std::vector<NodeId>();
 }
 

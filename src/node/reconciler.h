@@ -57,9 +57,13 @@ class Reconciler {
  private:
   Task<> FollowShardMap();
   Task<> ExchangeShardMapWithPeer();
+  Task<Status> PersistShardMap(std::shared_ptr<const ShardMap> map);
   Task<Status> ApplyShardMap();
   Task<Status> RemoveObsoleteReplicas(std::vector<ShardId> shards);
-  Task<Status> OpenReplica(const ShardMap& map, const ShardInfo& shard);
+  // Clones each stored replica of which `map` has descendants.
+  Task<Status> SplitReplicas(std::shared_ptr<const ShardMap> map);
+  Task<Status> OpenReplica(const std::shared_ptr<const ShardMap>& map, const ShardInfo& shard);
+  StateMachineFactory MakeChunkShardFactory(std::shared_ptr<const ShardMap> map) const;
   std::vector<NodeId> GetInitialVoters(const ShardInfo& shard) const;
   bool AwaitsBootstrap(const ShardInfo& shard) const;
   Task<> ChangeMembership(ShardInfo shard);

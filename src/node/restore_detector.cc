@@ -40,7 +40,10 @@ Task<> RestoreDetector::RecordLastNodeId(NodeId last_node_id) {
 Task<> RestoreDetector::AdvanceGenerations(RaftHost& raft) {
   while (is_restored_) {
     co_await SleepFor(kRecoveryPollInterval);
-    is_restored_ = std::ranges::any_of(co_await raft.GetReplicaStatuses(), IsAwaitingPeers);
+    const std::vector<RaftReplicaStatus> replicas = co_await raft.GetReplicaStatuses();
+    // A split closes a replica for a moment.
+    is_restored_ = replicas.size() != raft.ListStoredGroups().size() ||
+                   std::ranges::any_of(replicas, IsAwaitingPeers);
   }
   for (std::optional<uint64_t> saved_sync_count;; co_await SleepFor(kGenerationInterval)) {
     const uint64_t sync_count = raft.GetStatistics().log_sync_count;

@@ -49,6 +49,8 @@ struct ChunkShardStatistics {
   bool is_recounting = false;  // The reference counts are incomplete, whatever swept_epoch is.
   // In an erasure-coded shard: the chunks that are stored as whole copies until their conversion.
   Extension<uint64_t> unconverted_count;
+  // Present after a split, until the totals and the held chunks have been counted again.
+  Extension<bool> is_estimate;
 };
 
 // To the leader.

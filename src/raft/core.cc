@@ -19,7 +19,7 @@ bool HasBodyType(const RaftMessage& message) {
 }  // namespace
 
 RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state,
-                   const RaftAppliedState& applied)
+                   const RaftAppliedState& applied, const std::optional<RaftParentState>& parent)
     : context_(context),
       self_(self),
       hard_state_(state.hard_state),
@@ -40,7 +40,11 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
     ExtendRaftHistory(history_, index, log_.GetEntry(index), commit_index_);
   }
   election_time_ = context_.GetTime() + ((1 + GetElectionRank()) * kStartupElectionStagger);
-  StartRecovery();
+  if (parent) {
+    InheritRecovery(*parent);
+  } else {
+    StartRecovery();
+  }
 }
 
 void RaftCore::ReceiveMessage(RaftMessage message) {

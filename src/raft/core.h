@@ -63,9 +63,12 @@ inline constexpr Duration kRaftTickInterval = 50ms;
 // core_replication.cc, core_recovery.cc and core_fork.cc.
 class RaftCore {
  public:
-  // `state.log` contains `applied.position`.
+  // `state.log` contains `applied.position`. With `parent`, `state` is the result of all writes
+  // that the parent has completed, and perhaps of later ones, and the replica needs no recovery.
   RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state,
-           const RaftAppliedState& applied);
+           const RaftAppliedState& applied, const std::optional<RaftParentState>& parent = {});
+  // For the children of a split, after the last event. Returns nullopt if they must recover.
+  std::optional<RaftParentState> GetParentState() const;
 
   void ReceiveMessage(RaftMessage message);
   // Call every kRaftTickInterval unless IsQuiescent, and when a peer link may have changed.
@@ -302,6 +305,7 @@ class RaftCore {
   void HandleMessage(const RaftMessageHeader& header, RaftRecoveryRequest request);
   void HandleMessage(const RaftMessageHeader& header, RaftRecoveryResponse response);
   void StartRecovery();
+  void InheritRecovery(const RaftParentState& parent);
   void RunRecoveryTick();
   void ForgetPeer(NodeId node);
   void FinishRecoveryIfComplete();

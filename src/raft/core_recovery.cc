@@ -6,6 +6,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kVoteFloorRefreshInterval = 1s;
+// Gives the former leader of a parent time to win the first election of each child.
+constexpr Duration kElectionDelayAfterSplit = 300ms;
 
 }  // namespace
 
@@ -13,6 +15,27 @@ void RaftCore::StartRecovery() {
   recovery_.emplace(self_, ++round_, memberships_at_removal_, IsRecoveringFromRestore());
   recovery_request_time_ = {};
   RunRecoveryTick();
+}
+
+std::optional<RaftParentState> RaftCore::GetParentState() const {
+  // As after a restart, the children of a forked replica find the fork again.
+  if (is_recovering_ || has_forked_) return std::nullopt;
+  return RaftParentState{.term = term(),
+                         .vote = hard_state_.vote,
+                         .vote_floor = vote_floor_,
+                         .was_leader = IsLeader()};
+}
+
+void RaftCore::InheritRecovery(const RaftParentState& parent) {
+  is_recovering_ = false;
+  hard_state_.term = parent.term;
+  hard_state_.vote = parent.vote;
+  vote_floor_ = parent.vote_floor;
+  vote_floor_time_ = recovery_request_time_ = election_time_ = context_.GetTime();
+  if (!parent.was_leader)
+    election_time_ += kElectionDelayAfterSplit + (GetElectionRank() * kRaftTickInterval);
+  UpdateDiskCondition();
+  RunElectionTick();
 }
 
 void RaftCore::RunRecoveryTick() {

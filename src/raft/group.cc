@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "protocol/shard_split.h"
 #include "protocol/voter_roles.h"
 
 namespace hivefs {
@@ -39,7 +40,7 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
       shard_(shard),
       stores_(services.environment, services.store, shard, std::move(stored.applied),
               [this] { ScheduleStep(); }),
-      core_(*this, services.options.node, stored.state, stores_.applied()),
+      core_(*this, services.options.node, stored.state, stores_.applied(), stored.parent),
       writer_(services, shard, core_, stores_, std::move(stored.state),
               [this] { ScheduleStep(); }) {
   ++services_.counters.group_count;
@@ -146,14 +147,21 @@ bool RaftGroup::IsIndexOnlyVoter(NodeId node) {
 RaftPlacement RaftGroup::GetPlacement() {
   const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
   const ShardInfo* shard = map->FindShard(shard_);
-  if (shard == nullptr) return {};
+  // Until its clone, a parent awaits the nodes of all its descendants.
+  const std::span<const ShardInfo> shards =
+      shard != nullptr ? std::span(shard, 1) : FindOverlappingShards(*map, shard_);
+  if (shards.empty()) return {};
   RaftPlacement placement{
-      .assigned_nodes = shard->ListReplicaNodes(),
       .unverified_nodes = services_.monitor.ListUnverifiedNodes(*map),
-      .has_sole_voter = shard->nodes.size() == 1,
+      .has_sole_voter = shards.front().nodes.size() == 1,
       .may_omit_announcements = map->GetLevels().node < kLevel1,
       // The control leader confirms the map for sole voters, and cannot do so for its own shard.
       .must_verify_map = shard_ == kControlShard || HasRestoredDisk()};
+  for (const ShardInfo& info : shards) {
+    for (const NodeId node : info.ListReplicaNodes()) {
+      if (!ContainsNode(placement.assigned_nodes, node)) placement.assigned_nodes.push_back(node);
+    }
+  }
   std::ranges::copy_if(placement.unverified_nodes, std::back_inserter(placement.unlisted_nodes),
                        [&](NodeId node) { return map->FindNode(node) == nullptr; });
   if (services_.options.last_node_id > map->last_node_id)

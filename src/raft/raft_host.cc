@@ -6,6 +6,7 @@
 #include <set>
 
 #include "async/wait.h"
+#include "protocol/shard_split.h"
 #include "protocol/voter_roles.h"
 #include "raft/group.h"
 #include "raft/log_replay.h"
@@ -36,6 +37,27 @@ bool CloseGroup(LoopGroups& loop, ShardId shard) {
   return !group.empty();
 }
 
+// Closes the group if it is open.
+std::optional<RaftParentState> CloseParent(LoopGroups& loop, ShardId shard) {
+  const auto group = loop.groups.find(shard);
+  if (group == loop.groups.end()) return std::nullopt;
+  const std::optional<RaftParentState> state = group->second->GetMutableCore().GetParentState();
+  CloseGroup(loop, shard);
+  loop.factories.erase(shard);
+  return state;
+}
+
+Future<> StartGroup(LoopGroups& loop, ShardId shard, RaftStoredReplica stored,
+                    StateMachineFactory factory) {
+  return loop.scope.Submit(
+      [&loop, shard, stored = std::move(stored), factory = std::move(factory)]() mutable -> Task<> {
+        loop.factories[shard] = factory;
+        loop.groups[shard] =
+            std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored), factory);
+        co_return;
+      });
+}
+
 Task<> RebuildGroup(LoopGroups& loop, ShardId shard, std::optional<RaftPosition> common_position) {
   co_await YieldToLoop();  // The caller is a task of the group.
   if (!CloseGroup(loop, shard)) co_return;
@@ -53,9 +75,9 @@ Task<> RebuildGroup(LoopGroups& loop, ShardId shard, std::optional<RaftPosition>
 }
 
 // Asks only the nodes of the map: the router may remember this node as the leader of a fork.
-Task<Result<RaftHistoryReply>> FetchLeaderHistory(ShardRouter& router, ShardId shard,
-                                                  TimePoint deadline) {
-  const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+Task<Result<RaftHistoryReply>> FetchLeaderHistory(ShardRouter& router,
+                                                  std::shared_ptr<const ShardMap> map,
+                                                  ShardId shard, TimePoint deadline) {
   const Promise<RaftHistoryReply> outcome;
   TaskScope calls;
   for (const NodeId node : map->FindShard(shard)->ListReplicaNodes()) {
@@ -122,6 +144,8 @@ class RaftHostImpl final : public RaftHost {
         groups.scope.Spawn(RebuildGroup(groups, shard, common_position));
       };
     }
+    for (const ShardId shard : stored_groups_) RecordSplitAncestors(shard);
+    for (const ShardId shard : ListRaftTombstones(store)) RecordSplitAncestors(shard);
     scope_.Spawn(WriteCheckpoints());
     scope_.Spawn(ForwardLinkChanges());
   }
@@ -144,6 +168,8 @@ class RaftHostImpl final : public RaftHost {
 
   bool IsGroupOpen(ShardId shard) const override { return open_groups_.contains(shard); }
 
+  bool IsGroupSplit(ShardId shard) const override { return split_groups_.contains(shard); }
+
   Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                          StateMachineFactory factory) override {
     if (!initial_voters.empty()) HIVEFS_CO_TRY(ValidateRaftMembers({.voters = initial_voters}));
@@ -151,6 +177,12 @@ class RaftHostImpl final : public RaftHost {
     if (IsGroupOpen(shard)) {
       co_return MakeError(ErrorCode::kAlreadyExists, "shard {} is already open", shard);
     }
+    if (IsGroupSplit(shard) || HasStoredAncestor(shard)) {
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "shard {} overlaps another replica of node {}", shard, options_.node);
+    }
+    if (GetParentShard(shard) && !stored_groups_.contains(shard))
+      DeletePartialRaftClone(store_, shard);
     LoopGroups& loop = SelectLoop(!initial_voters.empty() && initial_voters[0] == options_.node);
     RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, initial_voters));
     RaftDiskCondition& condition = stored.state.hard_state.disk_condition;
@@ -159,14 +191,18 @@ class RaftHostImpl final : public RaftHost {
       condition = RaftDiskCondition::kDamaged;
     }
     stored_groups_.insert(shard);
+    RecordSplitAncestors(shard);
     open_groups_[shard].loop = &loop;
-    co_await loop.scope.Submit([&loop, shard, stored = std::move(stored),
-                                factory = std::move(factory)]() mutable -> Task<> {
-      loop.factories[shard] = factory;
-      loop.groups[shard] =
-          std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored), factory);
-      co_return;
-    });
+    co_await StartGroup(loop, shard, std::move(stored), std::move(factory));
+    co_return Status();
+  }
+
+  Task<Status> SplitGroups(std::vector<RaftGroupSplit> splits) override {
+    const Semaphore::Permit permit = co_await group_set_mutex_.Acquire();
+    std::vector<Task<Status>> tasks;  // They share the flushes of the store.
+    tasks.reserve(splits.size());
+    for (RaftGroupSplit& split : splits) tasks.push_back(SplitGroup(std::move(split)));
+    for (const Status& status : co_await AwaitAll(std::move(tasks))) HIVEFS_CO_TRY(status);
     co_return Status();
   }
 
@@ -174,9 +210,12 @@ class RaftHostImpl final : public RaftHost {
 
   Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) override {
     ShardRouter& router = loops_.front()->services->router;
-    deadline += monitor_.GetMaxRoundTripTime(router.GetShardMap()->FindShard(shard)->nodes);
+    const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+    const ShardInfo* info = map->FindShard(shard);
+    if (info == nullptr) co_return Status(ErrorCode::kShardSplit, "the shard has been split");
+    deadline += monitor_.GetMaxRoundTripTime(info->nodes);
     const RaftHistoryReply leader =
-        HIVEFS_CO_TRY(co_await FetchLeaderHistory(router, shard, deadline));
+        HIVEFS_CO_TRY(co_await FetchLeaderHistory(router, map, shard, deadline));
     if (leader.memberships.HasVoter(options_.node))
       co_return Status(ErrorCode::kFailedPrecondition, "this node is still a voter");
     if (!IsGroupOpen(shard)) {
@@ -327,6 +366,50 @@ class RaftHostImpl final : public RaftHost {
     uint64_t membership_change_serial = 0;
   };
 
+  void RecordSplitAncestors(ShardId shard) {
+    while ((shard = GetParentShard(shard))) split_groups_.insert(shard);
+  }
+
+  bool HasStoredAncestor(ShardId shard) const {
+    return std::ranges::any_of(stored_groups_,
+                               [shard](ShardId other) { return IsAncestorShard(other, shard); });
+  }
+
+  Task<Status> SplitGroup(RaftGroupSplit split) {
+    const ShardId parent = split.parent;
+    if (!stored_groups_.contains(parent))
+      co_return MakeError(ErrorCode::kNotFound, "shard {} has no replica to split", parent);
+    const bool was_open = IsGroupOpen(parent);
+    LoopGroups& parent_loop = was_open ? *open_groups_[parent].loop : *loops_.front();
+    open_groups_.erase(parent);
+    const std::optional<RaftParentState> parent_state =
+        co_await RunOnLoop(parent_loop.scope.loop(),
+                           [&parent_loop, parent] { return CloseParent(parent_loop, parent); });
+    auto clone_replica = [&store = store_, split] {
+      return CloneRaftReplica(store, split.parent, split.children, split.inherits_local_row);
+    };
+    HIVEFS_CO_TRY(co_await environment_.RunOnWorker(std::move(clone_replica)));
+    // After a crash the parent would return, without what a child had promised meanwhile.
+    co_await flusher_.Flush();
+    stored_groups_.erase(parent);
+    for (const ShardId child : split.children) {
+      stored_groups_.insert(child);
+      RecordSplitAncestors(child);
+    }
+    if (!was_open) co_return Status();
+    std::vector<Future<>> starts;
+    for (const ShardId child : split.children) {
+      // This decodes only what CloseGroup has just encoded.
+      RaftStoredReplica stored = TakeValue(LoadRaftReplica(store_, child, {}));
+      stored.parent = parent_state;
+      LoopGroups& loop = SelectLoop(parent_state && parent_state->was_leader);
+      open_groups_[child].loop = &loop;
+      starts.push_back(StartGroup(loop, child, std::move(stored), split.factory));
+    }
+    for (const Future<>& start : starts) co_await start;
+    co_return Status();
+  }
+
   // Leaders do more work than followers, so each kind is spread over the loops separately.
   LoopGroups& SelectLoop(bool is_preferred_leader) {
     const size_t index = is_preferred_leader ? ++leader_count_ : ++follower_count_;
@@ -409,6 +492,7 @@ class RaftHostImpl final : public RaftHost {
   KeyValueStore& store_;
   const RaftHostOptions options_;
   std::set<ShardId> stored_groups_;
+  std::set<ShardId> split_groups_;
   std::map<ShardId, OpenGroupState> open_groups_;
   bool has_held_replicas_ = options_.has_held_replicas;
   size_t leader_count_ = 0;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "raft/replica_clone.h"
 #include "raft/replica_status.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
@@ -61,6 +62,13 @@ struct RaftHostStatistics {
 // Runs on the replica's loop.
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Replica& replica)>;
 
+struct RaftGroupSplit {
+  ShardId parent;
+  std::vector<ShardId> children;          // Descendants of any depth that together cover `parent`.
+  RaftLocalRowFilter inherits_local_row;  // Without it, each child gets all rows.
+  StateMachineFactory factory;
+};
+
 // All Raft replicas of one node, with their shared log and heartbeats. Use it on the main loop.
 //
 // A member is identified by its NodeId alone. An empty, damaged or restored disk needs no
@@ -82,13 +90,19 @@ class RaftHost {
   // The groups with state on this node, open or not, in order.
   virtual std::vector<ShardId> ListStoredGroups() const = 0;
   virtual bool IsGroupOpen(ShardId shard) const = 0;
+  // True if this node stores or has removed a replica of a descendant of `shard`.
+  virtual bool IsGroupSplit(ShardId shard) const = 0;
 
   // Starts the replica of `shard` on one of the environment's loops, from its stored state if any.
   // Otherwise `initial_voters` is the group's first membership, the same on all of those nodes and
   // with the preferred leader first; or it is empty, and the replica joins an existing group whose
-  // leader has or will have this node as a member. Fails with kAlreadyExists if it is open.
+  // leader has or will have this node as a member. Fails with kAlreadyExists if it is open, and
+  // with kFailedPrecondition if it is split or an ancestor is stored.
   virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                                  StateMachineFactory factory) = 0;
+  // Durably replaces each parent, which must be stored, by clones of it. The children of an open
+  // parent are opened, and need no recovery if the parent had finished its own.
+  virtual Task<Status> SplitGroups(std::vector<RaftGroupSplit> splits) = 0;
   // The operator has stated that this node's earlier replicas are lost. Later calls of OpenGroup
   // act as with `has_held_replicas`.
   virtual void RecordLostReplicas() = 0;

@@ -1,6 +1,7 @@
 #include "raft/stored_replica.h"
 
 #include "base/codec.h"
+#include "protocol/shard_split.h"
 #include "raft/recovery/history.h"
 
 namespace hivefs {
@@ -37,8 +38,9 @@ Result<RaftStoredReplica> DecodeReplica(std::string_view checkpoint, std::string
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters) {
   std::optional<Tombstone> tombstone;
-  if (const auto bytes = store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
-    tombstone = HIVEFS_TRY(Decode<Tombstone>(*bytes));
+  for (ShardId owner = shard; owner && !tombstone; owner = GetParentShard(owner)) {
+    if (const auto bytes = store.Get(MakeRaftKey(RaftKeyType::kTombstone, owner)))
+      tombstone = HIVEFS_TRY(Decode<Tombstone>(*bytes));
   }
   RaftStoredReplica replica;
   if (const auto checkpoint = store.Get(MakeRaftKey(RaftKeyType::kCheckpoint, shard))) {
@@ -58,7 +60,7 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
 
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
                                            std::optional<RaftPosition> common_position) {
-  auto [state, applied] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
+  auto [state, applied, parent] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
   KeyValueBatch batch;
   RaftPosition& position = applied.state.position;
   if (common_position &&
@@ -79,7 +81,7 @@ Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
 }
 
 Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
-  const auto [state, applied] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
+  const auto [state, applied, parent] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
   const RaftMemberships memberships = state.log.GetLastIndex() == 0
                                           ? state.memberships_at_removal
                                           : state.FindMemberships(applied.state);
@@ -91,6 +93,14 @@ Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
       EncodeToString(Tombstone{.term = state.hard_state.term, .memberships = memberships});
   store.Write(batch);
   return {};
+}
+
+std::vector<ShardId> ListRaftTombstones(KeyValueStore& store) {
+  std::vector<ShardId> shards;
+  const std::string prefix = MakeRaftKey(RaftKeyType::kTombstone);
+  for (auto row = store.Scan(prefix, GetPrefixEnd(prefix)); row->IsValid(); row->Next())
+    shards.push_back({ParseKeyPart<uint32_t>(row->key(), prefix.size())});
+  return shards;
 }
 
 }  // namespace hivefs

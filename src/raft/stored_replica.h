@@ -6,6 +6,7 @@
 
 #include "io/key_value_store.h"
 #include "raft/durable_state.h"
+#include "raft/recovery/restart_rule.h"
 #include "raft/store_keys.h"
 
 namespace hivefs {
@@ -13,6 +14,7 @@ namespace hivefs {
 struct RaftStoredReplica {
   RaftDurableState state;  // With write serial 0, it may not be stored yet.
   RaftAppliedRecord applied;
+  std::optional<RaftParentState> parent;  // Never stored. See RaftCore::GetParentState.
 };
 
 // Returns the stored replica, or else a new one as RaftHost::OpenGroup describes it.
@@ -25,7 +27,9 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
                                            std::optional<RaftPosition> common_position);
 
-// Leaves a tombstone, so that a later replica of `shard` can only join the existing group.
+// Leaves a tombstone, so that a later replica of `shard`, or of a descendant, can only join the
+// existing group.
 Status DeleteRaftReplica(KeyValueStore& store, ShardId shard);
+std::vector<ShardId> ListRaftTombstones(KeyValueStore& store);
 
 }  // namespace hivefs

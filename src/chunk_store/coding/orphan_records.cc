@@ -9,8 +9,6 @@
 namespace hivefs {
 namespace {
 
-constexpr char kOrphanTag = 'o';
-
 std::string MakeOrphanKey(const ScannedRecord& record) {
   return MakeKey(kOrphanTag, record.hash, record.location.container, record.location.offset);
 }

@@ -59,13 +59,14 @@ class ChunkTable::NewRun {
  public:
   NewRun(RunDirectory& directory, ShardId shard, uint64_t max_row_count)
       : directory_(directory),
+        shard_(shard),
         writer_(std::make_shared<SortedRunWriter>(directory, id_, max_row_count)) {
     directory.RetainRun(shard, id_);
   }
   NewRun(const NewRun&) = delete;
   NewRun& operator=(const NewRun&) = delete;
   ~NewRun() {
-    if (!is_taken_) directory_.ReleaseRun(id_, writer_->GetFileSize());
+    if (!is_taken_) directory_.ReleaseRun(shard_, id_, writer_->GetFileSize());
   }
 
   const std::shared_ptr<SortedRunWriter>& GetWriter() const { return writer_; }
@@ -81,6 +82,7 @@ class ChunkTable::NewRun {
 
  private:
   RunDirectory& directory_;
+  const ShardId shard_;
   const RunId id_{GenerateRandom()};
   const std::shared_ptr<SortedRunWriter> writer_;
   std::shared_ptr<SortedRun> run_;
@@ -88,12 +90,13 @@ class ChunkTable::NewRun {
 };
 
 ChunkTable::ChunkTable(Environment& environment, RunDirectory& directory, ShardStore& store,
-                       ShardId shard, const IndexMemory& memory)
+                       ShardId shard, const IndexMemory& memory, PrefixRange range)
     : environment_(environment),
       directory_(directory),
       store_(store),
       shard_(shard),
-      memory_(memory) {
+      memory_(memory),
+      ranges_{kAllPrefixes, range} {
   LoadState();
   scope_.Spawn(RunFlushLoop());
   scope_.Spawn(RunMergeLoop());
@@ -136,6 +139,10 @@ void ChunkTable::SaveManifest() {
   store_.Put(kManifestKey, EncodeToString(manifest));
 }
 
+void ChunkTable::SetEntryRange(PrefixRange range) {
+  if (std::exchange(ranges_[kEntryColumn], range) != range) run_added_.NotifyAll();
+}
+
 void ChunkTable::PutValue(const ChunkHash& hash, TableColumn column, std::string_view bytes) {
   HIVEFS_CHECK(bytes.size() < TableRow::kUnchangedSize);
   const auto batch = BeginBatch();
@@ -166,6 +173,7 @@ void ChunkTable::PrefetchFilters(const ChunkHash& hash) const {
 }
 
 std::string_view ChunkTable::FindBytes(const ChunkHash& hash, TableColumn column) const {
+  if (!ranges_[column].Contains(hash)) return {};
   PrefetchFilters(hash);
   if (const TableValue value = FindInMemtables(hash, column)) return *value;
   for (const auto& [run, has_entries] : std::views::reverse(runs_)) {
@@ -219,9 +227,10 @@ Task<> ChunkTable::PrefetchValues(std::span<const ChunkHash> hashes, TableColumn
   for (const auto& read : reads) std::ignore = co_await read;
 }
 
-TableRowMerger ChunkTable::OpenMerger(const Memtable& newest,
-                                      const std::optional<ChunkHash>& after_hash) const {
-  TableRowMerger merger(/*keeps_deletions=*/false);
+TableRowMerger ChunkTable::OpenMerger(const Memtable& newest, const TableRanges& ranges,
+                                      std::optional<ChunkHash> after_hash) const {
+  TableRowMerger merger(/*keeps_deletions=*/false, ranges);
+  after_hash = merger.ClampStart(after_hash);
   for (const auto& [run, has_entries] : runs_) {
     merger.AddSource(run->OpenSource(after_hash), has_entries);
   }
@@ -235,10 +244,26 @@ TableRowMerger ChunkTable::OpenMerger(const Memtable& newest,
 std::optional<ChunkHash> ChunkTable::VisitRows(
     const std::optional<ChunkHash>& after_hash, size_t max_count,
     absl::FunctionRef<void(const TableRow&)> visitor) const {
-  const auto last_hash = OpenMerger(*memtable_, after_hash).VisitRows(max_count, visitor);
+  const auto last_hash =
+      OpenMerger(*memtable_, {GetRange(), GetRange()}, after_hash).VisitRows(max_count, visitor);
   if (last_hash.ok()) return *last_hash;
   ExitWithError(last_hash.status());
   return std::nullopt;
+}
+
+Task<Status> ChunkTable::VisitRowsOnWorker(std::function<void(const TableRow&)> visitor) const {
+  auto rows = std::make_shared<TableRowMerger>(
+      OpenMerger(*memtable_->CopyRows(), {GetRange(), GetRange()}, {}));
+  auto visit_rows = [rows = std::move(rows), visitor = std::move(visitor)] {
+    return rows->VisitRows(kRowsPerMergeStep, visitor);
+  };
+  return [](const ChunkTable& table, auto run_step) -> Task<Status> {
+    while (true) {
+      const auto last_hash = co_await table.environment_.RunOnWorker(run_step);
+      if (!last_hash.ok()) table.ExitWithError(last_hash.status());
+      if (!last_hash.ok() || !*last_hash) co_return last_hash.status();
+    }
+  }(*this, std::move(visit_rows));
 }
 
 uint64_t ChunkTable::SumRunBytes(size_t first_index) const {
@@ -272,8 +297,9 @@ Task<Status> ChunkTable::FlushMemtable() {
     saved_log_bytes_ = 0;
     memtable_replaced_.NotifyAll();
   }
-  TableRowMerger merger(/*keeps_deletions=*/!runs_.empty());
-  merger.AddSource(flushing_memtable_->OpenSource({}), flushing_memtable_has_entries_);
+  TableRowMerger merger(/*keeps_deletions=*/!runs_.empty(), ranges_);
+  merger.AddSource(flushing_memtable_->OpenSource(merger.ClampStart({})),
+                   flushing_memtable_has_entries_);
   const RunLayer layer =
       HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount()));
   if (layer.run) runs_.push_back(layer);
@@ -306,7 +332,7 @@ Task<> ChunkTable::RunMergeLoop() {
 Task<bool> ChunkTable::MergeDueRuns() {
   const Semaphore::Permit lock = co_await merge_mutex_.Acquire();
   bool is_complete = true;
-  for (size_t index = 0; index + 1 < runs_.size(); ++index) {
+  for (size_t index = 0; index < runs_.size(); ++index) {
     if (!IsMergeDue(index)) continue;
     if (const std::shared_ptr<void> reservation = directory_.TryReserveMerge(SumRunBytes(index))) {
       const Status status = co_await MergeRuns(index);
@@ -318,19 +344,22 @@ Task<bool> ChunkTable::MergeDueRuns() {
 }
 
 // Four runs of about equal size are merged, so a row is written once for each factor of 4 in the
-// table's size. The oldest run is merged sooner, which bounds the space of replaced rows.
+// table's size. The oldest run is merged sooner, which bounds the space of replaced rows. So is a
+// run from before a split, whose filter takes memory in each child.
 bool ChunkTable::IsMergeDue(size_t first_index) const {
-  const uint64_t size = runs_[first_index].run->GetPageBytes();
+  const SortedRun& run = *runs_[first_index].run;
+  if (run.CountPagesIn(ranges_[kEntryColumn]) < run.GetDescriptor().page_count) return true;
+  const uint64_t size = run.GetPageBytes();
   return 2 * SumRunBytes(first_index + 1) >= (first_index == 0 ? size : 5 * size);
 }
 
 Task<Status> ChunkTable::MergeRuns(size_t first_index) {
   const std::vector inputs(runs_.begin() + static_cast<ptrdiff_t>(first_index), runs_.end());
-  TableRowMerger merger(/*keeps_deletions=*/first_index > 0);
+  TableRowMerger merger(/*keeps_deletions=*/first_index > 0, ranges_);
   uint64_t row_count = 0;
   for (const auto& [run, has_entries] : inputs) {
-    merger.AddSource(run->OpenSource({}), has_entries);
-    row_count += run->GetDescriptor().row_count;
+    merger.AddSource(run->OpenSource(merger.ClampStart({})), has_entries);
+    row_count += run->EstimateRowCount(ranges_[kEntryColumn]);
   }
   const RunLayer output = HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), row_count));
   // Meanwhile runs have only been appended.
@@ -339,7 +368,7 @@ Task<Status> ChunkTable::MergeRuns(size_t first_index) {
   if (output.run) runs_.insert(position, output);
   SaveManifest();
   for (const RunLayer& input : inputs) {
-    directory_.ReleaseRun(input.run->GetDescriptor().id, input.run->GetPageBytes());
+    directory_.ReleaseRun(shard_, input.run->GetDescriptor().id, input.run->GetPageBytes());
   }
   co_return Status();
 }
@@ -375,9 +404,10 @@ Task<> ChunkTable::CompactTable(uint64_t live_row_count) {
 SnapshotPartSource ChunkTable::OpenSnapshotParts() const {
   uint64_t row_count = memtable_->GetRowCount();
   if (flushing_memtable_) row_count += flushing_memtable_->GetRowCount();
-  for (const RunLayer& layer : runs_) row_count += layer.run->GetDescriptor().row_count;
+  for (const RunLayer& layer : runs_)
+    row_count += layer.run->EstimateRowCount(ranges_[kEntryColumn]);
   return [this, row_count,
-          merger = OpenMerger(*memtable_->CopyRows(), {})](uint64_t target_size) mutable {
+          merger = OpenMerger(*memtable_->CopyRows(), ranges_, {})](uint64_t target_size) mutable {
     SnapshotRows part{row_count};
     bool is_last = false;
     while (!is_last && part.rows.size() < target_size) {

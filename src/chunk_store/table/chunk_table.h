@@ -13,6 +13,8 @@
 
 namespace hivefs {
 
+inline constexpr PrefixRange kAllPrefixes{0, kHashPrefixCount};
+
 // The uses of one replica's part of ChunkStoreOptions::index_memory_bytes.
 struct IndexMemory {
   uint64_t flush_bytes = 0;  // A memtable whose log has this size becomes a run.
@@ -33,10 +35,18 @@ constexpr IndexMemory DivideIndexMemory(uint64_t memory_bytes) {
 // The memtable's log and the manifest of the runs are rows of the replica's local store, so a
 // change reaches the disk atomically with the other writes of the replica. As in that store,
 // lookups block, and an I/O error or corruption during one ends the process.
+//
+// The child of a split inherits all rows of its parent. Those outside `range` are hidden, and the
+// next merge drops them. Only their entries stay, for lookups and snapshots, until SetEntryRange.
 class ChunkTable {
  public:
   ChunkTable(Environment& environment, RunDirectory& directory, ShardStore& store, ShardId shard,
-             const IndexMemory& memory);
+             const IndexMemory& memory, PrefixRange range = kAllPrefixes);
+
+  ShardId GetShardId() const { return shard_; }
+  const PrefixRange& GetRange() const { return ranges_[kLocationColumn]; }
+  // `range` contains GetRange.
+  void SetEntryRange(PrefixRange range);
 
   template <typename Value>
   std::optional<Value> FindValue(const ChunkHash& hash, TableColumn column) const {
@@ -86,6 +96,10 @@ class ChunkTable {
     }
   }
 
+  // Passes the rows as of this call to `visitor`, on a worker. The visitor must own its state,
+  // because it can outlive a cancelled task.
+  Task<Status> VisitRowsOnWorker(std::function<void(const TableRow&)> visitor) const;
+
   // Merges everything into one run, unless `live_row_count` rows account for most of the space.
   Task<> CompactTable(uint64_t live_row_count);
 
@@ -115,8 +129,8 @@ class ChunkTable {
   void VisitUncachedPages(std::span<const ChunkHash> hashes, TableColumn column,
                           absl::FunctionRef<void(File&, uint64_t offset)> visitor) const;
   // Merges all layers, with `newest` in the place of memtable_.
-  TableRowMerger OpenMerger(const Memtable& newest,
-                            const std::optional<ChunkHash>& after_hash) const;
+  TableRowMerger OpenMerger(const Memtable& newest, const TableRanges& ranges,
+                            std::optional<ChunkHash> after_hash) const;
   uint64_t SumRunBytes(size_t first_index) const;
 
   Task<> RunFlushLoop();
@@ -137,6 +151,7 @@ class ChunkTable {
   ShardStore& store_;
   const ShardId shard_;
   const IndexMemory memory_;
+  TableRanges ranges_;
 
   std::vector<RunLayer> runs_;  // From the oldest to the newest.
   std::shared_ptr<const Memtable> flushing_memtable_;

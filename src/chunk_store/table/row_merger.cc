@@ -12,6 +12,17 @@ constexpr auto kIsLaterCursor = [](const auto* left, const auto* right) {
 
 }  // namespace
 
+std::optional<ChunkHash> TableRowMerger::ClampStart(
+    const std::optional<ChunkHash>& after_hash) const {
+  const uint32_t begin = ranges_[kEntryColumn].begin;
+  if (begin == 0) return after_hash;
+  ChunkHash last_excluded;
+  last_excluded.bytes.fill(UINT8_MAX);
+  last_excluded.bytes[0] = static_cast<uint8_t>((begin - 1) >> 8);
+  last_excluded.bytes[1] = static_cast<uint8_t>(begin - 1);
+  return std::max(after_hash.value_or(last_excluded), last_excluded);
+}
+
 void TableRowMerger::AddSource(TableRowSource source, bool has_entries) {
   cursors_.push_back({std::move(source), has_entries, cursors_.size()});
   consumed_.push_back(&cursors_.back());
@@ -44,6 +55,9 @@ Status TableRowMerger::AdvanceCursor(Cursor& cursor) {
   if (cursor.later_rows.empty()) cursor.later_rows = HIVEFS_TRY(cursor.source());
   if (cursor.later_rows.empty()) return {};
   cursor.row = PopTableRow(cursor.later_rows);
+  if (cursor.row.hash.GetPrefix() >= ranges_[kEntryColumn].end) return {};
+  if (!ranges_[kLocationColumn].Contains(cursor.row.hash))
+    cursor.row.values[kLocationColumn].reset();
   if (!cursor.has_entries) cursor.row.values[kEntryColumn].reset();
   heap_.push_back(&cursor);
   std::ranges::push_heap(heap_, kIsLaterCursor);

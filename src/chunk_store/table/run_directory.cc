@@ -23,18 +23,23 @@ std::string RunDirectory::GetRunPath(RunId id) const { return path_ + "/" + GetR
 
 void RunDirectory::RetainRun(ShardId shard, RunId id) {
   const MutexLock lock(mutex_);
-  retained_names_[GetRunFileName(id)] = shard;
+  retained_names_[GetRunFileName(id)].insert(shard);
 }
 
-void RunDirectory::ReleaseRun(RunId id, uint64_t size) {
+void RunDirectory::ReleaseRun(ShardId shard, RunId id, uint64_t size) {
   const MutexLock lock(mutex_);
-  retained_names_.erase(GetRunFileName(id));
+  const std::string name = GetRunFileName(id);
+  std::set<ShardId>& shards = retained_names_[name];
+  shards.erase(shard);
+  if (!shards.empty()) return;
+  retained_names_.erase(name);
   released_bytes_ += size + 1;
 }
 
 void RunDirectory::ReleaseShard(ShardId shard) {
   const MutexLock lock(mutex_);
-  if (std::erase_if(retained_names_, [shard](const auto& run) { return run.second == shard; }) > 0)
+  for (auto& [name, shards] : retained_names_) shards.erase(shard);
+  if (std::erase_if(retained_names_, [](const auto& run) { return run.second.empty(); }) > 0)
     released_bytes_ += kMaxDeferredGarbageBytes;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/ids.h"
 #include "base/mutex.h"
@@ -20,9 +21,10 @@ class RunDirectory {
   const std::string& GetPath() const { return path_; }
   std::string GetRunPath(RunId id) const;
 
-  // A run is retained from before its file is created until its table's manifest omits it.
+  // A run is retained from before its file is created until its table's manifest omits it. The
+  // children of a split each retain the runs of their parent.
   void RetainRun(ShardId shard, RunId id);
-  void ReleaseRun(RunId id, uint64_t size);
+  void ReleaseRun(ShardId shard, RunId id, uint64_t size);
   void ReleaseShard(ShardId shard);
 
   // Returns nullptr while other merges and their garbage take too much space. The reservation ends
@@ -39,7 +41,7 @@ class RunDirectory {
   Disk& disk_;
   const std::string path_;
   mutable Mutex mutex_;
-  std::map<std::string, ShardId> retained_names_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::set<ShardId>> retained_names_ ABSL_GUARDED_BY(mutex_);
   uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // Their difference estimates the garbage, and is 0 only if there is none. A crash may leave some.
   uint64_t released_bytes_ ABSL_GUARDED_BY(mutex_) = 1;

@@ -107,6 +107,16 @@ TableRowSource SortedRun::OpenSource(std::optional<ChunkHash> after_hash) const 
   };
 }
 
+uint64_t SortedRun::CountPagesIn(PrefixRange range) const {
+  return std::ranges::lower_bound(first_hashes_, range.end, {}, &ChunkHash::GetPrefix) -
+         std::ranges::lower_bound(first_hashes_, range.begin, {}, &ChunkHash::GetPrefix);
+}
+
+uint64_t SortedRun::EstimateRowCount(PrefixRange range) const {
+  const uint64_t rows_per_page = (descriptor_.row_count / descriptor_.page_count) + 1;
+  return std::min(descriptor_.row_count, (CountPagesIn(range) + 1) * rows_per_page);
+}
+
 uint64_t SortedRun::CountPagesUpTo(const ChunkHash& hash) const {
   return std::ranges::upper_bound(first_hashes_, hash) - first_hashes_.begin();
 }

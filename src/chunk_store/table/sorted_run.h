@@ -6,6 +6,7 @@
 
 #include "chunk_store/table/run_directory.h"
 #include "chunk_store/table/table_row.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 
@@ -62,6 +63,9 @@ class SortedRun : public std::enable_shared_from_this<SortedRun> {
   // The result is valid until the next call. Only this method is not thread-safe.
   Result<TableValue> FindValue(uint64_t page_index, const ChunkHash& hash, TableColumn column);
   TableRowSource OpenSource(std::optional<ChunkHash> after_hash) const;
+  // Counts the pages that start in `range`, and so tells whether nearly all rows are in it.
+  uint64_t CountPagesIn(PrefixRange range) const;
+  uint64_t EstimateRowCount(PrefixRange range) const;
 
   const RunDescriptor& GetDescriptor() const { return descriptor_; }
   uint64_t GetPageBytes() const { return descriptor_.page_count * kPageSize; }

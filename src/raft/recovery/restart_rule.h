@@ -14,6 +14,15 @@ struct RaftVoteFloor {
   NodeId reporter;
 };
 
+// What the children of a split inherit from a parent that has recovered, besides its stored state.
+// The term and the vote may be ahead of the stored ones.
+struct RaftParentState {
+  uint64_t term = 0;
+  NodeId vote;
+  RaftVoteFloor vote_floor;
+  bool was_leader = false;
+};
+
 // What a node knows about a group from outside that group's log.
 struct RaftPlacement {
   // The nodes to which the shard map gives a replica.

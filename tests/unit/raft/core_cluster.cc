@@ -5,6 +5,12 @@
 #include "raft/recovery/history.h"
 
 namespace hivefs {
+namespace {
+
+// A queued message has its sender's DiskImage::split_count above these bits of its receiver.
+constexpr int kNodeBitCount = 16;
+
+}  // namespace
 
 std::vector<NodeId> MakeNodeIds(std::initializer_list<uint32_t> values) {
   std::vector<NodeId> nodes;
@@ -35,6 +41,8 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
     if (!cluster.IsRunning(node.value) || !cluster.CanReach(node.value, id.value)) {
       return RaftPeerLink::kSilent;
     }
+    if (cluster.nodes_.at(node.value)->disk.split_count != disk.split_count)
+      return RaftPeerLink::kAlive;
     const RaftCore& peer = cluster.GetCore(node.value);
     const bool is_linked = peer.term() == term && ContainsNode(peer.GetLinkedNodes(), id);
     return is_linked ? RaftPeerLink::kLinked : RaftPeerLink::kAlive;
@@ -130,10 +138,23 @@ void RaftCoreCluster::RecreateReplica(uint32_t node) {
   const DiskImage old_disk = CopyDisk(node);
   if (old_disk.state.log.GetLastIndex() == 0) return;
   RestartWithDisk(
-      node,
-      {.state = {.hard_state = {.term = old_disk.state.hard_state.term,
-                                .disk_condition = RaftDiskCondition::kRemovedFromGroup},
-                 .memberships_at_removal = old_disk.state.FindMemberships(old_disk.applied)}});
+      node, {.state = {.hard_state = {.term = old_disk.state.hard_state.term,
+                                      .disk_condition = RaftDiskCondition::kRemovedFromGroup},
+                       .memberships_at_removal = old_disk.state.FindMemberships(old_disk.applied)},
+             .split_count = old_disk.split_count});
+}
+
+void RaftCoreCluster::CloneReplica(uint32_t node, uint32_t split_count) {
+  Node& owner = *nodes_.at(node);
+  if (std::exchange(owner.disk.split_count, split_count) == split_count || !owner.core) return;
+  for (uint64_t count = DrawBelow(owner.unsynced_writes.size() + 1); count > 0; --count)
+    StoreNextWrite(owner);
+  const std::optional<RaftParentState> parent = owner.core->GetParentState();
+  if (parent) ++counters_.inherited_recovery_count;
+  CrashNode(node);
+  owner.core =
+      std::make_unique<RaftCore>(owner, owner.id, owner.disk.state, owner.disk.applied, parent);
+  ProcessOutput(node);
 }
 
 void RaftCoreCluster::IsolateNode(uint32_t node) {
@@ -176,6 +197,8 @@ void RaftCoreCluster::ProcessOutput(uint32_t node) {
   Node& source = *nodes_.at(node);
   RaftOutput output = source.core->TakeOutput();
   counters_.message_count += output.messages.size();
+  for (RaftMessage& message : output.messages)
+    message.header.receiver.value += source.disk.split_count << kNodeBitCount;
   std::ranges::move(output.messages, std::back_inserter(messages_));
   if (output.write) source.unsynced_writes.push_back(std::move(*output.write));
   for (const NodeId target : output.snapshot_targets) {
@@ -196,9 +219,9 @@ void RaftCoreCluster::ProcessOutput(uint32_t node) {
   }
   if (!output.attachment_loads.empty()) ProcessOutput(node);
   if (output.must_rebuild) {
-    RestartWithDisk(node,
-                    {.state = {.hard_state = {.term = source.core->term(),
-                                              .disk_condition = RaftDiskCondition::kDamaged}}});
+    RestartWithDisk(node, {.state = {.hard_state = {.term = source.core->term(),
+                                                    .disk_condition = RaftDiskCondition::kDamaged}},
+                           .split_count = source.disk.split_count});
   }
 }
 
@@ -250,8 +273,12 @@ void RaftCoreCluster::CompleteReads(Node& node) {
 }
 
 void RaftCoreCluster::DeliverMessage(RaftMessage message) {
-  const uint32_t receiver = message.header.receiver.value;
-  if (!CanReach(message.header.sender.value, receiver)) return;
+  const uint32_t split_count = message.header.receiver.value >> kNodeBitCount;
+  const uint32_t receiver = message.header.receiver.value -= split_count << kNodeBitCount;
+  if (!CanReach(message.header.sender.value, receiver) ||
+      nodes_.at(receiver)->disk.split_count != split_count) {
+    return;
+  }
   GetCore(receiver).ReceiveMessage(std::move(message));
   ProcessOutput(receiver);
 }
@@ -260,9 +287,7 @@ void RaftCoreCluster::DeliverQueuedMessages() {
   for (RaftMessage& message : std::exchange(messages_, {})) DeliverMessage(std::move(message));
 }
 
-bool RaftCoreCluster::SyncNextWrite(uint32_t node) {
-  Node& owner = *nodes_.at(node);
-  if (owner.unsynced_writes.empty() || owner.is_disk_stalled) return false;
+void RaftCoreCluster::StoreNextWrite(Node& owner) {
   RaftWrite write = std::move(owner.unsynced_writes.front());
   owner.unsynced_writes.pop_front();
   for (uint64_t index = write.first_index; RaftEntry & entry : write.entries) {
@@ -272,6 +297,12 @@ bool RaftCoreCluster::SyncNextWrite(uint32_t node) {
   }
   counters_.replaced_entry_count += owner.disk.state.log.GetLastIndex() + 1 - write.first_index;
   owner.disk.state.ApplyWrite(std::move(write));
+}
+
+bool RaftCoreCluster::SyncNextWrite(uint32_t node) {
+  Node& owner = *nodes_.at(node);
+  if (owner.unsynced_writes.empty() || owner.is_disk_stalled) return false;
+  StoreNextWrite(owner);
   owner.core->CompleteWrite(owner.disk.state.write_serial);
   ProcessOutput(node);
   return true;
@@ -301,8 +332,9 @@ bool RaftCoreCluster::DeliverNextSnapshot(uint32_t node) {
   if (sender.core->term() != term) return true;
   Node& receiver = *nodes_.at(target.value);
   const RaftAppliedState snapshot = sender.disk.applied;
-  const bool is_accepted =
-      CanReach(node, target.value) && receiver.core->AcceptLeader(sender.id, term);
+  const bool is_accepted = CanReach(node, target.value) &&
+                           receiver.disk.split_count == sender.disk.split_count &&
+                           receiver.core->AcceptLeader(sender.id, term);
   if (is_accepted) {
     if (std::optional<RaftWrite> write = receiver.core->InstallSnapshot(snapshot)) {
       ++counters_.installed_snapshot_count;
@@ -310,7 +342,8 @@ bool RaftCoreCluster::DeliverNextSnapshot(uint32_t node) {
       receiver.disk = {
           .state = {.write_serial = write->serial - 1, .log = RaftEntryLog(snapshot.position)},
           .applied = snapshot,
-          .is_known_restored = receiver.disk.is_known_restored};
+          .is_known_restored = receiver.disk.is_known_restored,
+          .split_count = receiver.disk.split_count};
       receiver.disk.state.ApplyWrite(std::move(*write));
       receiver.core->CompleteWrite(receiver.disk.state.write_serial);
     }

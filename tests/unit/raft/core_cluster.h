@@ -22,6 +22,7 @@ class RaftCoreCluster {
     RaftDurableState state;
     RaftAppliedState applied;
     bool is_known_restored = false;
+    uint32_t split_count = 0;  // Replicas with different counts exchange no message.
   };
 
   // Nodes 1 to `voter_count` are the initial voters. The others start as joining replicas.
@@ -46,6 +47,9 @@ class RaftCoreCluster {
   static DiskImage MakeEmptyDisk();
   // Deletes the replica, and starts a joining one on its tombstone.
   void RecreateReplica(uint32_t node);
+  // Follows one child of each split: replaces the replica by its descendant after `split_count`
+  // splits, unless it is that already. Some of its unsynced writes are lost.
+  void CloneReplica(uint32_t node, uint32_t split_count);
   void CutLink(uint32_t sender, uint32_t receiver) { cut_links_.emplace(sender, receiver); }
   void IsolateNode(uint32_t node);
   void HealLinks() { cut_links_.clear(); }
@@ -89,6 +93,7 @@ class RaftCoreCluster {
     uint64_t installed_snapshot_count = 0;
     uint64_t loaded_attachment_count = 0;
     uint64_t replaced_entry_count = 0;
+    uint64_t inherited_recovery_count = 0;
   };
   const Counters& counters() const { return counters_; }
 
@@ -96,6 +101,7 @@ class RaftCoreCluster {
   class Node;
 
   bool CanReach(uint32_t sender, uint32_t receiver) const;
+  void StoreNextWrite(Node& owner);
   void CheckLeadership(Node& node);
   void CheckCommittedEntries(Node& node);
   void ApplyEntries(Node& node);

@@ -42,6 +42,15 @@ class RandomSchedule {
     return cluster_.DiscardNextAttachment(1 + cluster_.DrawBelow(node_count_));
   }
 
+  // Either splits the group again, or lets a random node learn of all splits.
+  void AdvanceSplits() {
+    if (cluster_.DrawBelow(8 * node_count_) == 0) {
+      ++split_count_;
+    } else {
+      cluster_.CloneReplica(1 + cluster_.DrawBelow(node_count_), split_count_);
+    }
+  }
+
   void RunStep() {
     const auto node = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
     const uint64_t choice = cluster_.DrawBelow(100);
@@ -137,6 +146,7 @@ class RandomSchedule {
     cluster_.HealLinks();
     for (uint32_t node = 1; node <= node_count_; ++node) {
       cluster_.SetDiskStalled(node, false);
+      cluster_.CloneReplica(node, split_count_);
       if (node != absent_node_) cluster_.StartNode(node);
     }
   }
@@ -283,6 +293,7 @@ class RandomSchedule {
   RaftMemberSets target_;
   std::vector<RaftMessage> delayed_messages_;
   std::map<uint32_t, std::vector<RaftCoreCluster::DiskImage>> backups_;
+  uint32_t split_count_ = 0;
   uint32_t absent_node_ = 0;
   uint32_t restored_node_ = 0;
   uint64_t restore_count_ = 0;
@@ -331,6 +342,29 @@ TEST(RaftCoreRandomTest, StaysSafeWhileReplicasDiscardEntries) {
     ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
   }
   EXPECT_GT(discard_count, 0U);
+}
+
+// A child must have every entry that an ancestor has committed, also after its own start.
+TEST(RaftCoreRandomTest, StaysSafeWhileReplicasAreCloned) {
+  constexpr std::array kSizes = {GroupSize::kAny, GroupSize::kAny, GroupSize::kAny,
+                                 GroupSize::kSmall, GroupSize::kLarge};
+  uint64_t inherited_recovery_count = 0;
+  for (const uint64_t seed : ListRaftTestSeeds(300)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const GroupSize size = kSizes[seed % kSizes.size()];
+    RandomSchedule schedule(seed, size);
+    const int split_interval = 8 << (seed / kSizes.size() % 4);
+    for (int step = 0; step < 10000 && !HasFailure() && !schedule.HasCountedLoss(); ++step) {
+      schedule.RunStep();
+      if (step % split_interval == 0) schedule.AdvanceSplits();
+    }
+    ASSERT_FALSE(HasFailure()) << schedule.DescribeNodes();
+    if (size != GroupSize::kSmall) {
+      ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
+    }
+    inherited_recovery_count += schedule.cluster().counters().inherited_recovery_count;
+  }
+  EXPECT_GT(inherited_recovery_count, 0U);
 }
 
 // The group may wait for the operator or count a loss, and must otherwise keep all its entries.

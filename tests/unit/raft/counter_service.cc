@@ -5,6 +5,7 @@
 #include "async/wait.h"
 #include "base/checksum.h"
 #include "base/key.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 namespace {
@@ -19,6 +20,13 @@ std::string GetAttachmentPath(const Buffer& command) {
 }
 
 }  // namespace
+
+uint64_t CounterHistory::GetConfirmedValue(ShardId shard) {
+  uint64_t value = 0;
+  for (; shard; shard = GetParentShard(shard))
+    value = std::max(value, shards[shard].confirmed_value);
+  return value;
+}
 
 uint64_t CounterService::ReadValue() {
   return std::stoull(replica_.GetStore().Get(kValueKey).value_or("0"));
@@ -40,6 +48,11 @@ std::any CounterService::Apply(uint64_t log_index, const Buffer& command) {
   });
   EXPECT_EQ(shard_.checksums_by_index.emplace(log_index, checksum).first->second, checksum)
       << process_.name() << " diverges at index " << log_index;
+  for (ShardId ancestor = replica_.GetShardId(); (ancestor = GetParentShard(ancestor));) {
+    const auto& checksums = history_.shards[ancestor].checksums_by_index;
+    EXPECT_TRUE(!checksums.contains(log_index) || checksums.at(log_index) == checksum)
+        << process_.name() << " diverges from shard " << ancestor.value << " at " << log_index;
+  }
   return value;
 }
 
@@ -81,7 +94,7 @@ Task<> CounterService::IncrementValue() {
   const std::string name = std::to_string(GenerateRandom());
   const Buffer command = Buffer::CopyFrom(name);
   const BufferList attachment(GenerateRandom() % 2, command);
-  const uint64_t earlier_value = shard_.confirmed_value;
+  const uint64_t earlier_value = history_.GetConfirmedValue(replica_.GetShardId());
   const Result<std::any> result = co_await replica_.Propose(command, attachment);
   if (result.status().code() == ErrorCode::kOutcomeUnknown) ++shard_.unknown_outcome_count;
   if (!result.ok()) co_return;
@@ -93,7 +106,7 @@ Task<> CounterService::IncrementValue() {
 }
 
 Task<> CounterService::CheckRead() {
-  const uint64_t earlier_value = shard_.confirmed_value;
+  const uint64_t earlier_value = history_.GetConfirmedValue(replica_.GetShardId());
   const Status status = co_await replica_.AwaitReadBarrier();
   EXPECT_TRUE(!status.ok() || ReadValue() >= earlier_value) << "stale read on " << process_.name();
 }

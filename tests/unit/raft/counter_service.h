@@ -18,6 +18,9 @@ struct CounterHistory {
     std::string leader_name;
   };
 
+  // Includes what the ancestors of `shard` have confirmed.
+  uint64_t GetConfirmedValue(ShardId shard);
+
   std::set<std::string> outdated_processes;  // They can decode no command.
   bool is_load_enabled = true;
   size_t min_attachment_copy_count = 2;

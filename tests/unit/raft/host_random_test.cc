@@ -92,14 +92,30 @@ class HostFaultSchedule {
     simulator_.RunFor(random_.GenerateDuration(2s, 5s));
   }
 
+  void SplitShards() { cluster_.SplitShards(); }
+
+  // The next fault may interrupt the clones.
+  void CloneOnRandomNodes() {
+    for (uint32_t node = 1; node <= kNodeCount; ++node) {
+      if (random_.GenerateBelow(3) == 0) StartClones(node);
+    }
+    simulator_.RunFor(random_.GenerateDuration(0s, random_.PickValue<Duration>({2ms, 200ms})));
+  }
+
+  void CloneOnAllNodes() {
+    RepairFaults();
+    simulator_.RunFor(3s);
+    for (uint32_t node = 1; node <= kNodeCount; ++node) StartClones(node);
+  }
+
   // Every shard must confirm further increments.
   bool RepairAndAwaitProgress() {
     RepairFaults();
     simulator_.RunFor(3s);
     ConfirmDiskOfALostMajority();
-    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
-      const uint64_t& value = history_.shards[{shard}].confirmed_value;
-      const uint64_t expected_value = value + 10;
+    for (const ShardId shard : cluster_.ListShards()) {
+      const uint64_t& value = history_.shards[shard].confirmed_value;
+      const uint64_t expected_value = history_.GetConfirmedValue(shard) + 10;
       if (!simulator_.RunUntil([&] { return value >= expected_value; }, 30s)) return false;
     }
     return true;
@@ -121,21 +137,26 @@ class HostFaultSchedule {
   // One lost disk and a voter that never finished its first recovery look like two lost disks,
   // which need the operator. One alone must not. The counter service still allows no loss.
   void ConfirmDiskOfALostMajority() {
-    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
-      const RaftReplicaStatus status = cluster_.GetStatus(restored_node_, {shard});
+    for (const ShardId shard : cluster_.ListShards()) {
+      const RaftReplicaStatus status = cluster_.GetStatus(restored_node_, shard);
       if (!status.has_lost_majority || !status.awaited_nodes.empty()) continue;
       bool has_second_lost_disk = false;
       for (uint32_t node = 1; node <= kNodeCount; ++node) {
-        const RaftReplicaStatus peer = cluster_.GetStatus(node, {shard});
+        const RaftReplicaStatus peer = cluster_.GetStatus(node, shard);
         has_second_lost_disk |=
             node != restored_node_ && ContainsNode(peer.voters, {node}) &&
             (peer.is_recovering || peer.last_index <= kRaftBootstrapPosition.index);
       }
-      EXPECT_TRUE(has_second_lost_disk) << "shard " << shard;
+      EXPECT_TRUE(has_second_lost_disk) << "shard " << shard.value;
       TakeValue(cluster_.CallHost(restored_node_, [](RaftHost& host) {
         return host.ConfirmDisk(/*accept_data_loss=*/true);
       }));
     }
+  }
+
+  void StartClones(uint32_t node) {
+    if (RaftHost* host = cluster_.FindHost(node))
+      cluster_.GetProcess(node).Spawn([=, this] { return cluster_.CloneReplicas(node, *host); });
   }
 
   void RepairFaults() {
@@ -149,12 +170,12 @@ class HostFaultSchedule {
   void ChangeMemberships(uint32_t node) {
     RaftHost* host = cluster_.FindHost(node);
     if (host == nullptr) return;
-    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
+    for (const ShardId shard : cluster_.ListShards()) {
       std::vector<NodeId> voters;
       for (uint32_t voter = 1; voter <= kNodeCount; ++voter) voters.push_back({voter});
       std::erase(voters, NodeId(random_.PickElement(voters)));
       cluster_.GetProcess(node).Spawn(
-          [=] { return host->ChangeMembership({shard}, voters, {}, GetTime() + 5s); });
+          [=] { return host->ChangeMembership(shard, voters, {}, GetTime() + 5s); });
     }
   }
 
@@ -209,6 +230,20 @@ TEST_P(RaftHostRandomTest, KeepsConfirmedWritesWhileAttachmentsFail) {
       schedule.InjectFault();
       if (fault % 6 == 5) schedule.FailAttachments(0);
     }
+    ASSERT_TRUE(schedule.RepairAndAwaitProgress());
+  }
+}
+
+TEST_P(RaftHostRandomTest, KeepsConfirmedWritesWhileShardsSplit) {
+  for (const uint64_t seed : ListRaftTestSeeds(3)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    HostFaultSchedule<4> schedule(seed, GetParam());
+    for (int fault = 0; fault < 40 && !HasFailure(); ++fault) {
+      if (fault % 15 == 10) schedule.SplitShards();
+      schedule.CloneOnRandomNodes();
+      schedule.InjectFault();
+    }
+    schedule.CloneOnAllNodes();
     ASSERT_TRUE(schedule.RepairAndAwaitProgress());
   }
 }

@@ -66,7 +66,7 @@ TEST_F(RaftInconsistentMessageTest, KeepsTheLogConsistentAndNeverAborts) {
   int leader_step_count = 0;
   for (uint64_t seed = 1; seed <= 1000; ++seed) {
     random_.seed(seed);
-    auto [state, applied, is_known_restored] = RaftCoreCluster(3, 3).CopyDisk(1);
+    auto [state, applied, is_known_restored, split_count] = RaftCoreCluster(3, 3).CopyDisk(1);
     RaftCore core(*this, NodeId{1}, state, applied);
     uint64_t round = 0;
     for (int step = 0; step < 300; ++step, now_ += kRaftTickInterval) {

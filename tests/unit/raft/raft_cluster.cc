@@ -1,5 +1,7 @@
 #include "unit/raft/raft_cluster.h"
 
+#include "protocol/shard_split.h"
+
 namespace hivefs {
 
 RaftTestCluster::RaftTestCluster(Simulator& simulator, RaftTestClusterOptions options,
@@ -43,7 +45,12 @@ Task<Status> RaftTestCluster::RunNode(uint32_t node) {
   options.spill_directory = "/";
   auto opened = HIVEFS_CO_TRY(co_await RaftHost::Open(process, store, router, options));
   RaftHost& host = process.Own(std::move(opened));
+  if (split_count_ > 0 && GenerateRandom() % 2 == 0) co_await CloneReplicas(node, host);
+  for (const ShardId shard : host.ListStoredGroups()) {
+    if (GetParentShard(shard)) HIVEFS_CO_TRY(co_await host.OpenGroup(shard, {}, MakeFactory(node)));
+  }
   for (uint32_t shard = 1; shard <= options_.shard_count; ++shard) {
+    if (host.IsGroupSplit({shard})) continue;
     const uint32_t offset =
         (node + options_.node_count - (shard % options_.node_count)) % options_.node_count;
     if (options_.opens_all_shards || offset < options_.voter_count)
@@ -59,9 +66,34 @@ Task<Status> RaftTestCluster::OpenGroup(uint32_t node, RaftHost& host, ShardId s
     voter = {1 + (offset++ % options_.node_count)};
   }
   if (std::ranges::count(voters, NodeId{node}) == 0) voters.clear();
-  return host.OpenGroup(shard, voters, [this, node](Replica& replica) {
-    return factory_(GetProcess(node), replica);
-  });
+  return host.OpenGroup(shard, voters, MakeFactory(node));
+}
+
+StateMachineFactory RaftTestCluster::MakeFactory(uint32_t node) {
+  return [this, node](Replica& replica) { return factory_(GetProcess(node), replica); };
+}
+
+Task<> RaftTestCluster::CloneReplicas(uint32_t node, RaftHost& host) {
+  std::vector<RaftGroupSplit> splits;
+  for (const ShardId parent : host.ListStoredGroups()) {
+    std::vector<ShardId> children = ListShards();
+    std::erase_if(children, [parent](ShardId child) { return !IsAncestorShard(parent, child); });
+    if (!children.empty())
+      splits.push_back({.parent = parent, .children = children, .factory = MakeFactory(node)});
+  }
+  const Status status = co_await host.SplitGroups(std::move(splits));
+  // A concurrent call may have cloned the same parents.
+  HIVEFS_CHECK(status.ok() || status.code() == ErrorCode::kNotFound, "{}", status.message());
+}
+
+std::vector<ShardId> RaftTestCluster::ListShards() const {
+  std::vector<ShardId> shards;
+  for (uint32_t shard = 1; shard <= options_.shard_count; ++shard) shards.push_back({shard});
+  for (int count = 0; count < split_count_; ++count) {
+    for (const ShardId parent : std::exchange(shards, {}))
+      std::ranges::copy(GetChildShards(parent), std::back_inserter(shards));
+  }
+  return shards;
 }
 
 RaftReplicaStatus RaftTestCluster::GetStatus(uint32_t node, ShardId shard) {

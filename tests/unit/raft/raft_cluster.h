@@ -38,6 +38,11 @@ class RaftTestCluster {
   // Starts in the background, unless the node runs.
   void StartNode(uint32_t node);
   Task<Status> OpenGroup(uint32_t node, RaftHost& host, ShardId shard);
+  // Splits every shard. A node clones its replicas in CloneReplicas, or perhaps as it starts.
+  void SplitShards() { ++split_count_; }
+  Task<> CloneReplicas(uint32_t node, RaftHost& host);
+  // The shards after all splits.
+  std::vector<ShardId> ListShards() const;
 
   // The remaining methods advance the simulation.
 
@@ -58,12 +63,14 @@ class RaftTestCluster {
   };
 
   Task<Status> RunNode(uint32_t node);
+  StateMachineFactory MakeFactory(uint32_t node);
 
   Simulator& simulator_;
   const RaftTestClusterOptions options_;
   const Factory factory_;
   ShardMap map_{.version = 1, .levels = options_.levels};
   std::map<uint32_t, Node> nodes_;
+  int split_count_ = 0;
 };
 
 }  // namespace hivefs
