@@ -2,7 +2,9 @@
 
 #include "async/wait.h"
 #include "protocol/metadata_admin.h"
+#include "rpc/split_retry.h"
 #include "transfer/inode_paths.h"
+#include "transfer/shard_groups.h"
 
 namespace hivefs {
 namespace {
@@ -29,10 +31,12 @@ Task<Status> FetchExtents(ShardRouter& router, ShardId shard, uint64_t offset, u
   co_return Status();
 }
 
-Task<Status> FetchChunkReports(ShardRouter& router, std::vector<ChunkHash> hashes,
-                               FileReport& report, TimePoint deadline) {
-  const auto map = router.GetShardMap();
-  const ShardInfo& shard = map->GetChunkShard(hashes.front());
+Task<Status> FetchChunkReports(ShardRouter& router, std::shared_ptr<const ShardMap> map,
+                               ChunkShardGroup group, FileReport& report, TimePoint deadline) {
+  const ShardInfo& shard = *map->FindShard(group.shard);
+  std::vector<ChunkHash> hashes;
+  hashes.reserve(group.chunks.size());
+  for (const GroupedChunk& chunk : group.chunks) hashes.push_back(chunk.descriptor.hash);
   const auto lookup =
       HIVEFS_CO_TRY(co_await router.Call(shard.id, LookupChunksRequest{hashes}, deadline));
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -47,7 +51,22 @@ Task<Status> FetchChunkReports(ShardRouter& router, std::vector<ChunkHash> hashe
         report.chunks[hashes[index]].copies[node.name] = *copy;
     }
   }
-  co_return Status();
+  // A node that has split its replica refuses the request, and would seem to have no copy.
+  co_return (co_await router.Call(shard.id, LookupChunksRequest{{hashes.front()}}, deadline))
+      .status();
+}
+
+Task<Result<FileReport>> AddChunkReports(ShardRouter& router, FileReport report,
+                                         TimePoint deadline) {
+  const auto map = router.GetShardMap();
+  std::vector<ChunkDescriptor> chunks;
+  chunks.reserve(report.extents.size());
+  for (const Extent& extent : report.extents) chunks.push_back({extent.hash, extent.chunk_size});
+  std::vector<Task<Status>> calls;
+  for (ChunkShardGroup& group : GroupChunksByShard(*map, chunks, kMaxRequestChunkCount))
+    calls.push_back(FetchChunkReports(router, map, std::move(group), report, deadline));
+  HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(calls)));
+  co_return report;
 }
 
 }  // namespace
@@ -63,21 +82,7 @@ Task<Result<FileReport>> CollectFileReport(ShardRouter& router, std::string path
   if (report.inode.IsRegularFile()) {
     HIVEFS_CO_TRY(co_await FetchExtents(router, shard, offset, max_extent_count, report, deadline));
   }
-
-  std::map<ShardId, std::vector<ChunkHash>> batches;
-  std::vector<Task<Status>> calls;
-  for (const Extent& extent : report.extents) {
-    if (!report.chunks.try_emplace(extent.hash).second) continue;
-    std::vector<ChunkHash>& batch = batches[map->GetChunkShard(extent.hash).id];
-    if (batch.size() == kMaxRequestChunkCount) {
-      calls.push_back(FetchChunkReports(router, std::exchange(batch, {}), report, deadline));
-    }
-    batch.push_back(extent.hash);
-  }
-  for (auto& [id, batch] : batches)
-    calls.push_back(FetchChunkReports(router, std::move(batch), report, deadline));
-  HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(calls)));
-  co_return report;
+  co_return co_await RepeatAfterSplit([&] { return AddChunkReports(router, report, deadline); });
 }
 
 }  // namespace hivefs

@@ -6,7 +6,7 @@
 #include "control/placement.h"
 #include "protocol/chunk_records.h"
 #include "protocol/control.h"
-#include "rpc/fan_out.h"
+#include "rpc/split_retry.h"
 
 namespace hivefs {
 namespace {
@@ -34,7 +34,7 @@ Task<Result<ShardMap>> WaitForPlacement(
     router.UpdateShardMap(placement.map);
     if (is_finished(placement)) co_return placement.map;
     const uint64_t moving_count = CountMovingShards(placement.map);
-    report_step(moving_count == 0 ? "waiting for a silent node, or for one with free space"
+    report_step(moving_count == 0 ? "waiting for a split, a silent node, or a node with free space"
                                   : fmt::format("moving the replicas of {} shards{}", moving_count,
                                                 DescribeForecast(forecast)));
     co_await SleepFor(kPollInterval);
@@ -68,10 +68,10 @@ void AddNodeProblems(const std::string& node_name, const SettleChunksReply& repl
 
 // Returns why chunks keep whole copies, for one of the shards in which some do.
 Task<Result<std::string>> ConvertAllShards(ShardRouter& router, const ShardMap& map) {
-  const auto replies = co_await CallShards(router, map.chunk_shards, ConvertChunksRequest{});
-  for (const Result<ConvertChunksReply>& reply : replies) {
-    HIVEFS_CO_TRY(reply.status());
-    if (!reply->error.empty()) co_return reply->error;
+  const auto replies = HIVEFS_CO_TRY(
+      co_await CallShardsOrDescendants(router, map.chunk_shards, ConvertChunksRequest{}));
+  for (const auto& [shard, reply] : replies) {
+    if (!reply.error.empty()) co_return reply.error;
   }
   co_return std::string();
 }

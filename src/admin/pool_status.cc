@@ -1,6 +1,7 @@
 #include "admin/pool_status.h"
 
 #include "admin/pool_warnings.h"
+#include "protocol/shard_split.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -163,12 +164,18 @@ Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
 
 Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
   PoolStatus status = co_await CollectNodeReports(router);
-  // An election or a leadership transfer is not reported as an outage.
+  // An election, a leadership transfer or a split is not reported as an outage.
   const TimePoint deadline = GetTime() + kElectionTimeout;
   const auto can_elect_leader = [&](ShardId shard) {
-    return HasQuorum(status.reports, shard, status.map.FindShard(shard)->nodes);
+    const std::vector<NodeId>& voters = status.map.FindShard(shard)->nodes;
+    // A node that is cloning a replica reports neither it nor its children.
+    const size_t live_count =
+        std::ranges::count_if(voters, [&](NodeId node) { return status.reports.contains(node); });
+    return GetParentShard(shard) ? 2 * live_count > voters.size()
+                                 : HasQuorum(status.reports, shard, voters);
   };
-  while (GetTime() < deadline && std::ranges::any_of(status.leaderless_shards, can_elect_leader)) {
+  while (GetTime() < deadline && (std::ranges::any_of(status.leaderless_shards, can_elect_leader) ||
+                                  HasEstimatedStatistics(status.reports))) {
     co_await SleepFor(kAvailabilityPollInterval);
     status = co_await CollectNodeReports(router);
   }

@@ -8,6 +8,7 @@
 #include "config/quantity.h"
 #include "control/placement.h"
 #include "control/racks.h"
+#include "control/split_planner.h"
 
 namespace hivefs {
 namespace {
@@ -87,14 +88,17 @@ void CheckPendingMoves(const PoolStatus& status, PoolWarnings& warnings) {
   if (!status.node_errors.empty() || CountMovingShards(status.map) != 0) return;
   // The plan takes seconds in the largest pools.
   if (status.control && status.control->settled_map_version == status.map.version) return;
-  const ShardMap next_map =
-      PlanReplicaMoves(status.map, GetReportedConditions(status.map, status.reports));
+  const PlacementConditions conditions = GetReportedConditions(status.map, status.reports);
+  const ShardMap next_map = PlanReplicaMoves(status.map, conditions);
   const auto has_same_nodes = [](const ShardInfo* current, const ShardInfo* next) {
     return std::ranges::is_permutation(current->nodes, next->nodes);
   };
-  if (std::ranges::equal(status.map.ListShards(), next_map.ListShards(), has_same_nodes)) return;
-  warnings.push_back({"move_pending", PoolHealth::kDegraded, "replicas are about to move",
-                      "Wait before you stop a node."});
+  if (std::ranges::equal(status.map.ListShards(), next_map.ListShards(), has_same_nodes) &&
+      ListDueSplits(status.map, conditions).empty()) {
+    return;
+  }
+  warnings.push_back({"move_pending", PoolHealth::kDegraded,
+                      "replicas are about to move or to split", "Wait before you stop a node."});
 }
 
 void CheckRacks(const ShardMap& map, PoolWarnings& warnings) {

@@ -164,9 +164,10 @@ Task<Status> CheckAppliedLevels(ShardRouter& router, FeatureLevels levels,
   const std::shared_ptr<const ShardMap> map = router.GetShardMap();
   for (const auto& [name, report] : reports) {
     for (const RaftReplicaStatus& replica : report.replicas) {
-      // A leaving replica may receive no more entries.
-      if (replica.applied_index >= commit_indexes[replica.shard] ||
-          std::ranges::count(map->FindShard(replica.shard)->nodes, report.node) == 0)
+      // A leaving replica may receive no more entries, and only a pool with these levels splits.
+      const ShardInfo* shard = map->FindShard(replica.shard);
+      if (replica.applied_index >= commit_indexes[replica.shard] || shard == nullptr ||
+          std::ranges::count(shard->nodes, report.node) == 0)
         continue;
       co_return MakeError(ErrorCode::kUnavailable, "{} has applied entry {} of shard {}, not {}",
                           name, replica.applied_index, replica.shard,

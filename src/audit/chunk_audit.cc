@@ -7,6 +7,7 @@
 #include "protocol/chunk_admin.h"
 #include "protocol/chunk_layout.h"
 #include "protocol/chunk_records.h"
+#include "protocol/shard_split.h"
 #include "rpc/fan_out.h"
 #include "transfer/coding/parity_check.h"
 
@@ -69,6 +70,7 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
       co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
   for (const TimePoint deadline = GetTime() + kHolderTimeout;
        is_holder && !reply.ok() && GetTime() < deadline;) {
+    if (IsShardSplit(*listings.router.GetShardMap(), listings.shard.id)) break;
     co_await SleepFor(kRetryDelay);
     reply = co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
   }

@@ -4,7 +4,7 @@
 #include "audit/namespace_audit.h"
 #include "protocol/control.h"
 #include "protocol/replica_comparison.h"
-#include "rpc/fan_out.h"
+#include "rpc/split_retry.h"
 
 namespace hivefs {
 namespace {
@@ -14,6 +14,7 @@ constexpr Duration kHoldRenewalInterval = 5s;
 constexpr size_t kConcurrentShardsPerNode = 2;
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMapFetchTimeout = 5s;
 
 Task<Result<AuditFindings>> AuditShardPart(ShardRouter& router, const ShardInfo& shard,
                                            AuditShardRequest request) {
@@ -28,6 +29,11 @@ Task<Result<AuditFindings>> AuditShardPart(ShardRouter& router, const ShardInfo&
     auto reply = co_await router.GetEndpoint().Call(node->address, {}, request);
     if (reply.ok()) co_return reply;
     status = reply.status();
+    if (status.code() != ErrorCode::kShardSplit) continue;
+    auto node_map = co_await CallNode(router.GetEndpoint(), *node, GetShardMapRequest{},
+                                      GetTime() + kMapFetchTimeout);
+    if (node_map.ok()) router.UpdateShardMap(*std::move(node_map));
+    if (IsShardSplit(*router.GetShardMap(), shard.id)) break;
   }
   co_return status;
 }
@@ -35,9 +41,16 @@ Task<Result<AuditFindings>> AuditShardPart(ShardRouter& router, const ShardInfo&
 Task<Status> AuditShard(ShardRouter& router, const ShardInfo& shard, AuditShardRequest request,
                         AuditFindings& findings) {
   do {
-    const AuditFindings part = HIVEFS_CO_TRY(co_await AuditShardPart(router, shard, request));
-    findings.Merge(part);
-    request.after_hash = part.last_hash;
+    const Result<AuditFindings> part = co_await AuditShardPart(router, shard, request);
+    if (const auto map = router.GetShardMap(); !part.ok() && IsShardSplit(*map, shard.id)) {
+      // The descendants continue at `after_hash`, so no finding counts twice.
+      for (const ShardInfo& descendant : FindOverlappingShards(*map, shard.id))
+        HIVEFS_CO_TRY(co_await AuditShard(router, descendant, request, findings));
+      co_return Status();
+    }
+    HIVEFS_CO_TRY(part.status());
+    findings.Merge(*part);
+    request.after_hash = part->last_hash;
   } while (request.after_hash);
   co_return Status();
 }
@@ -122,13 +135,13 @@ Task<Result<std::vector<std::string>>> CompareAllReplicas(ShardRouter& router) {
   std::vector<ShardInfo> shards;
   for (const ShardInfo* shard : map->ListShards()) shards.push_back(*shard);
   const auto replies =
-      HIVEFS_CO_TRY(CollectValues(co_await CallShards(router, shards, CompareReplicasRequest{})));
+      HIVEFS_CO_TRY(co_await CallShardsOrDescendants(router, shards, CompareReplicasRequest{}));
   std::vector<std::string> problems;
-  for (size_t index = 0; index < replies.size(); ++index) {
-    for (const NodeId node : replies[index].differing_nodes) {
-      problems.push_back(fmt::format(
-          "shard {}: the replica on {} differs from {}", shards[index].id, map->GetNodeName(node),
-          replies[index].is_rebuilding ? "the majority, and is being rebuilt" : "another"));
+  for (const auto& [shard, reply] : replies) {
+    for (const NodeId node : reply.differing_nodes) {
+      problems.push_back(
+          fmt::format("shard {}: the replica on {} differs from {}", shard, map->GetNodeName(node),
+                      reply.is_rebuilding ? "the majority, and is being rebuilt" : "another"));
     }
   }
   co_return problems;

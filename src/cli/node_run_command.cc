@@ -90,6 +90,7 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
   if (node.planned_stop_timeout) options.control.planned_stop_timeout = *node.planned_stop_timeout;
+  if (node.shard_split_bytes) options.control.shard_split_bytes = *node.shard_split_bytes;
   return options;
 }
 

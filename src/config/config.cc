@@ -57,6 +57,7 @@ void VisitNodeKeys(auto& node, Visitor& visitor) {
   visitor.VisitKey("gc_interval", node.gc_interval, AsDuration{});
   visitor.VisitKey("dead_node_timeout", node.dead_node_timeout, AsDuration{});
   visitor.VisitKey("planned_stop_timeout", node.planned_stop_timeout, AsDuration{});
+  visitor.VisitKey("shard_split_size", node.shard_split_bytes, AsSize{0});
 }
 
 template <typename Visitor>

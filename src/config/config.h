@@ -31,6 +31,7 @@ struct NodeConfig {
   std::optional<Duration> gc_interval;
   std::optional<Duration> dead_node_timeout;
   std::optional<Duration> planned_stop_timeout;
+  std::optional<uint64_t> shard_split_bytes;
 
   bool operator==(const NodeConfig&) const = default;
 };

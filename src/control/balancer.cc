@@ -24,8 +24,7 @@ class Balancer {
   // A source whose best target has reached its limit waits for the next plan, because a worse
   // target would have to pass the shard on.
   bool StartNextMove() {
-    std::ranges::sort(nodes_, {},
-                      [this](NodeId node) { return std::pair(placer_.GetHolderLoad(node), node); });
+    SortNodes();
     for (auto source = nodes_.rbegin(); source != nodes_.rend(); ++source) {
       const HolderMove move = SelectMove(*source);
       if (move.shard == nullptr || placer_.HasMoveLimit(move.target)) continue;
@@ -35,7 +34,38 @@ class Balancer {
     return false;
   }
 
+  const ShardInfo* SelectShardToDivide(double tolerance) {
+    SortNodes();
+    if (std::ranges::any_of(nodes_,
+                            [this](NodeId node) { return SelectMove(node).shard != nullptr; }))
+      return nullptr;
+    const NodeId source = nodes_.back();
+    const double source_load = placer_.GetHolderLoad(source);
+    std::vector<ShardInfo*>& shards = held_shards_[source];
+    std::ranges::sort(shards, {}, [](const ShardInfo* shard) {
+      return std::pair(shard->range_end - shard->range_begin, shard->id);
+    });
+    for (const NodeId target : nodes_) {
+      const double target_load = placer_.GetHolderLoad(target);
+      if (target_load >= source_load * (1 - tolerance)) break;
+      for (const ShardInfo* shard : shards) {
+        if (!placer_.CanSucceedHolder(*shard, source, target)) continue;
+        // A shard this small would have moved if `target` had the space that its load implies.
+        const double added_load =
+            placer_.GetHolderLoad(target, shard->range_end - shard->range_begin) - target_load;
+        if (added_load < source_load * tolerance / 4) break;
+        return shard;
+      }
+    }
+    return nullptr;
+  }
+
  private:
+  void SortNodes() {
+    std::ranges::sort(nodes_, {},
+                      [this](NodeId node) { return std::pair(placer_.GetHolderLoad(node), node); });
+  }
+
   // Returns the move that leaves the lowest load on its target, or none.
   HolderMove SelectMove(NodeId source) {
     HolderMove best_move;
@@ -52,7 +82,9 @@ class Balancer {
       for (const NodeId target : nodes_) {
         if (placer_.GetHolderLoad(target) >= best_load) break;
         const double load = placer_.GetHolderLoad(target, prefix_count);
-        if (load > max_load || load >= best_load || !placer_.CanMoveHolder(*shard, source, target))
+        if (load > max_load || load >= best_load ||
+            !placer_.CanSucceedHolder(*shard, source, target) ||
+            !placer_.HasSpaceToBalance(*shard, source, target))
           continue;
         best_load = load;
         best_move = {shard, target};
@@ -74,6 +106,11 @@ bool BalanceHolders(const ShardMap& map, std::span<ShardInfo> shards, Placer& pl
   bool has_started_move = false;
   while (balancer.StartNextMove()) has_started_move = true;
   return has_started_move;
+}
+
+const ShardInfo* SelectShardToDivide(const ShardMap& map, std::span<ShardInfo> shards,
+                                     Placer& placer, double tolerance) {
+  return Balancer(map, shards, placer).SelectShardToDivide(tolerance);
 }
 
 }  // namespace hivefs

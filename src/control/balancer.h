@@ -13,4 +13,10 @@ namespace hivefs {
 // Returns false if no move of a whole shard helps.
 bool BalanceHolders(const ShardMap& map, std::span<ShardInfo> shards, Placer& placer);
 
+// Returns the smallest shard that the most loaded node could give to the least loaded of the nodes
+// whose load is lower by the fraction `tolerance`. Returns nullptr if there is none, or if
+// BalanceHolders would start a move.
+const ShardInfo* SelectShardToDivide(const ShardMap& map, std::span<ShardInfo> shards,
+                                     Placer& placer, double tolerance);
+
 }  // namespace hivefs

@@ -12,6 +12,10 @@ struct ControlOptions {
   Duration dead_node_timeout = 30s;
   // A node that has announced its stop keeps its replicas for this long.
   Duration planned_stop_timeout = 15min;
+  // Chunk shards whose replicas exceed this size split. With 0, none splits by itself.
+  uint64_t shard_split_bytes = 2048 * kGiB;
+  // Off until nodes can clone their replicas.
+  bool are_splits_enabled = false;
 };
 
 }  // namespace hivefs

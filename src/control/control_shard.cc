@@ -57,7 +57,8 @@ class ControlShard final : public StateMachine {
 
  private:
   void ServeRequests() {
-    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, CheckPlacementRequest>(
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, SplitShardRequest,
+                  CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RevokeCredentialsRequest>([this](auto request) {
       if (request.includes_present.value_or(false))

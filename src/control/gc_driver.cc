@@ -7,7 +7,7 @@
 #include "protocol/chunk_admin.h"
 #include "protocol/metadata_admin.h"
 #include "protocol/references.h"
-#include "rpc/fan_out.h"
+#include "rpc/split_retry.h"
 
 namespace hivefs {
 namespace {
@@ -32,9 +32,9 @@ Task<Result<ShardEpochs>> FetchShardEpochs(ShardRouter& router) {
   const auto map = router.GetShardMap();
   ShardEpochs epochs;
   // A seal precedes its delivery, so in this order only a lost seal can seem to follow one.
-  const auto indexes = HIVEFS_CO_TRY(CollectValues(
-      co_await CallShards(router, map->chunk_shards, ListChunkIndexRequest{.max_count = 1})));
-  for (const ListChunkIndexReply& index : indexes) {
+  const auto indexes = HIVEFS_CO_TRY(co_await CallShardsOrDescendants(
+      router, map->chunk_shards, ListChunkIndexRequest{.max_count = 1}));
+  for (const auto& [shard, index] : indexes) {
     epochs.max_delivered_epoch = std::max(
         epochs.max_delivered_epoch, index.delivered_epoch + (index.is_delivery_partial ? 1 : 0));
   }
@@ -164,11 +164,10 @@ Task<Result<bool>> GcDriver::HasPendingWork() {
   for (const MetadataStatistics& statistics : metadata_statistics) {
     if (statistics.unsealed_delta_count != 0) co_return true;
   }
-  const auto chunk_statistics = HIVEFS_CO_TRY(CollectValues(
-      co_await CallShards(router_, map->chunk_shards, GetChunkShardStatisticsRequest{})));
-  co_return std::ranges::any_of(chunk_statistics, [](const ChunkShardStatistics& statistics) {
-    return statistics.candidate_batch_count != 0;
-  });
+  const auto chunk_statistics = HIVEFS_CO_TRY(co_await CallShardsOrDescendants(
+      router_, map->chunk_shards, GetChunkShardStatisticsRequest{}));
+  co_return std::ranges::any_of(
+      chunk_statistics, [](const auto& entry) { return entry.second.candidate_batch_count != 0; });
 }
 
 uint64_t GcDriver::RequestEpoch() {
@@ -245,7 +244,7 @@ Task<Status> GcDriver::RunEpoch() {
   HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, unsealed_shards, SealRequest{epoch, is_recount})));
   HIVEFS_CO_TRY(
-      CollectValues(co_await CallShards(router_, map->chunk_shards, CollectChunksRequest{epoch})));
+      co_await CallShardsOrDescendants(router_, map->chunk_shards, CollectChunksRequest{epoch}));
   HIVEFS_CO_TRY(co_await state_.CommitGcProgress({epoch, epoch}));
   finished_recount_count_ = recount_count;
   co_return Status();

@@ -26,6 +26,16 @@ bool MayHoldUnindexedChunks(const ShardMap& map, ShardId shard, NodeId node,
          });
 }
 
+// False while the node of `report` may be cloning or counting a replica of `map`.
+bool HasFinishedSplits(const ShardMap& map, const NodeReport& report) {
+  return report.map_version == map.version &&
+         std::ranges::all_of(map.chunk_shards, [&](const ShardInfo& shard) {
+           if (std::ranges::count(shard.nodes, report.node) == 0) return true;
+           const ChunkShardStatistics* statistics = report.FindChunkShard(shard.id);
+           return statistics != nullptr && !statistics->is_estimate;
+         });
+}
+
 }  // namespace
 
 const RaftReplicaStatus* NodeReport::FindReplica(ShardId shard) const {
@@ -104,6 +114,14 @@ uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports) {
   });
 }
 
+bool HasEstimatedStatistics(const NodeReports& reports) {
+  return std::ranges::any_of(reports, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.chunks.shards, [](const ChunkShardStatistics& shard) {
+      return shard.is_estimate.has_value();
+    });
+  });
+}
+
 SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
   SpaceBudget space;
   for (const auto& [node, report] : reports) space.AddNode(node, report.chunks);
@@ -112,11 +130,16 @@ SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
 
 PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports& reports) {
   PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports) != 0,
-                                 .space = CreateSpaceBudget(reports)};
+                                 .space = CreateSpaceBudget(reports),
+                                 .allows_splits = true,
+                                 .shard_split_bytes = UINT64_MAX};
   for (const auto& [node, report] : reports) {
     conditions.live_nodes.insert(node);
     if (report.IsFirstDiskLow()) conditions.low_first_disk_nodes.insert(node);
+    if (!HasFinishedSplits(map, report)) conditions.splitting_nodes.insert(node);
+    if (report.accepted_loss != AcceptedLossState::kNone) conditions.allows_splits = false;
     for (const RaftReplicaStatus& replica : report.replicas) {
+      if (replica.has_forked) conditions.allows_splits = false;
       if (!replica.awaited_nodes.empty()) conditions.recovering_shards.insert(replica.shard);
     }
   }
@@ -128,10 +151,11 @@ PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports
 }
 
 std::vector<NodeId> ListUnassignedVoters(const ShardMap& map, const RaftReplicaStatus& replica) {
-  const ShardInfo& shard = *map.FindShard(replica.shard);
+  const ShardInfo* shard = map.FindShard(replica.shard);
+  if (shard == nullptr) return {};
   std::vector<NodeId> voters = replica.voters;
   std::erase_if(voters, [&](NodeId node) {
-    return shard.HasReplicaOn(node) || map.FindNode(node) == nullptr;
+    return shard->HasReplicaOn(node) || map.FindNode(node) == nullptr;
   });
   return voters;
 }

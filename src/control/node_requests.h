@@ -33,6 +33,9 @@ struct NodeReport {
   Extension<uint64_t> unbootstrapped_shard_count;
   Extension<NodeId> hosts_last_node_id;  // See RpcGrowthCheck::heard_id.
   Extension<bool> has_changed_disks;     // Present for a while after a `hivefs disk` command.
+  // See GetSplitDigest. A node's map keeps its splits, so it can have more than others of its
+  // version.
+  Extension<uint64_t> split_digest;
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;
@@ -132,8 +135,10 @@ struct QueryHostsRequest {
 
 // Counts the shards that move no replica, and have fewer voters than `map` gives them.
 uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports);
+// True while a replica has not been counted since its split.
+bool HasEstimatedStatistics(const NodeReports& reports);
 SpaceBudget CreateSpaceBudget(const NodeReports& reports);
-// No node counts as dead, and no move as blocked.
+// No node counts as dead, no move as blocked, and no shard as too large.
 PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports& reports);
 
 }  // namespace hivefs

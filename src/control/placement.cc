@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/balancer.h"
+#include "control/split_planner.h"
 #include "node_status/pool_space.h"
 #include "protocol/voter_roles.h"
 
@@ -73,11 +74,14 @@ ShardMap EvacuateNodes(ShardMap map, const PlacementConditions& conditions) {
   return map;
 }
 
-// Returns false if it has started a move.
-bool RebalanceShards(const ShardMap& map, std::span<ShardInfo> shards, Placer& placer) {
+// Returns false if it has started a move, or waits for splits.
+bool RebalanceShards(const ShardMap& map, std::span<ShardInfo> shards,
+                     const PlacementConditions& conditions, Placer& placer) {
   bool is_balanced = true;
   if (placer.is_weighted()) {
     while (placer.StartRebalanceMove(/*only_for_racks=*/true)) is_balanced = false;
+    // A shard that moved before its split would copy chunks that soon move again.
+    if (!ListOversizedShards(map, conditions).empty()) return false;
     // A move of a holder can change the extra voters, so these spread after the holders.
     if (!is_balanced || BalanceHolders(map, shards, placer)) return false;
   }
@@ -146,7 +150,7 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
       }
       continue;
     }
-    if (RebalanceShards(map, shards, placer)) placer.ResizeGroups();
+    if (RebalanceShards(map, shards, conditions, placer)) placer.ResizeGroups();
     if (CountMovingShards(map) == 0) placer.BalanceLeaders();
   }
   return map;
@@ -157,7 +161,7 @@ ShardMap PredictEvacuation(ShardMap map, const PlacementConditions& conditions) 
 }
 
 ShardMap PredictPlacement(ShardMap map, PlacementConditions conditions) {
-  conditions.has_growing_shards = false;
+  conditions.has_growing_shards = conditions.allows_splits = false;
   conditions.max_move_count_per_node = UINT32_MAX;
   return RepeatPlan(std::move(map), conditions, PlanReplicaMoves);
 }

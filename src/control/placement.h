@@ -23,6 +23,10 @@ struct PlacementConditions {
   uint64_t blocked_move_count = 0;      // These delay no other move.
   // Limits the copies that rebalancing sends to one node at a time, for each kind of shard.
   uint32_t max_move_count_per_node = 4;
+  bool allows_splits = false;      // No history is forked, and no loss is unresolved.
+  uint64_t shard_split_bytes = 0;  // See ControlOptions.
+  // These have yet to apply the map, to open a chunk replica, or to count one after a split.
+  std::set<NodeId> splitting_nodes;
 };
 
 // Returns `map` with the next moves started: replicas leave dead, removing and full nodes, and if

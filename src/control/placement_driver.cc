@@ -5,6 +5,7 @@
 #include "control/pool_layout.h"
 #include "io/credential_generation.h"
 #include "protocol/shard_map_validation.h"
+#include "protocol/shard_split.h"
 #include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
 
@@ -95,6 +96,8 @@ PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlS
       replica_(replica),
       state_(state),
       dead_node_timeout_(options.dead_node_timeout),
+      shard_split_bytes_(options.are_splits_enabled ? options.shard_split_bytes : 0),
+      are_splits_enabled_(options.are_splits_enabled),
       stop_marks_(options.planned_stop_timeout) {
   tasks_.Spawn(RunRounds());
 }
@@ -152,6 +155,24 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeCredentialsRequest r
   co_return result;
 }
 
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(SplitShardRequest request) {
+  if (!are_splits_enabled_)
+    co_return Status(ErrorCode::kFailedPrecondition, "this build cannot split shards");
+  ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([&](ShardMap& next_map) -> Status {
+    if (IsShardSplit(next_map, request.shard)) return {};
+    HIVEFS_TRY(CheckShardCanSplit(next_map, request.shard));
+    if (!GetConditions(next_map, dead_node_timeout_).allows_splits) {
+      return {ErrorCode::kFailedPrecondition,
+              "no shard splits while a history is forked or a data loss is unresolved; see `hivefs "
+              "status`"};
+    }
+    SplitUntilShardExists(next_map, GetChildShards(request.shard).front());
+    return {};
+  }));
+  SendMapToNodes(map);
+  co_return map;
+}
+
 Task<Result<CheckPlacementReply>> PlacementDriver::HandleRequest(
     CheckPlacementRequest /*request*/) {
   const uint64_t round = started_round_count_ + 1;
@@ -173,7 +194,7 @@ Task<> PlacementDriver::RunRounds() {
     } else {
       spdlog::debug("placement round failed: {}", outcome.message());
     }
-    const bool is_moving = CountMovingShards(*router_.GetShardMap()) != 0;
+    const bool is_moving = has_due_splits_ || CountMovingShards(*router_.GetShardMap()) != 0;
     co_await AwaitFor(is_moving ? kPollIntervalDuringMoves : kPollInterval,
                       round_requested_.Wait());
   }
@@ -184,6 +205,8 @@ Task<Status> PlacementDriver::RunRound() {
   stop_marks_.BeginPoll();
   reports_ = co_await PollNodes();
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
+  const size_t chunk_shard_count = router_.GetShardMap()->chunk_shards.size();
+  HIVEFS_CO_TRY(co_await AdoptReportedSplits());
   HIVEFS_CO_TRY(co_await state_.ModifyShardMap([this](ShardMap& map) {
     stop_marks_.UpdateMarks(map, reports_, GetTime());
     UpdatePlacement(map);
@@ -192,6 +215,8 @@ Task<Status> PlacementDriver::RunRound() {
     return Status();
   }));
   const auto updated_map = router_.GetShardMap();
+  // Hosts that have the map wait until a majority of the split shard's nodes has it too.
+  if (updated_map->chunk_shards.size() != chunk_shard_count) SendMapToNodes(*updated_map);
   MoveLeadersFromSlowNodes(*updated_map);
   MoveLeadersToPreferredNodes(*updated_map);
   co_return Status();
@@ -216,6 +241,36 @@ Task<Status> PlacementDriver::AdoptNewestMap() {
   co_return Status();
 }
 
+// A restored control group can lack splits, but nodes cannot undo theirs. A new version also
+// reaches the nodes whose map of the current version has fewer splits than the leader's.
+Task<Status> PlacementDriver::AdoptReportedSplits() {
+  for (const auto& [id, report] : reports_) {
+    const auto map = router_.GetShardMap();
+    const NodeInfo* node = map->FindNode(id);
+    if (node == nullptr || report.map_version != map->version || !report.split_digest) continue;
+    // The node's store can be ahead of its map.
+    const std::vector<ShardId> stored_shards =
+        report.retained_shards.value_or(std::vector<ShardId>());
+    const auto is_unknown = [&](ShardId shard) {
+      const std::span<const ShardInfo> shards = FindOverlappingShards(*map, shard);
+      return !shards.empty() && IsAncestorShard(shards.front().id, shard);
+    };
+    if (report.split_digest == GetSplitDigest(*map) &&
+        std::ranges::none_of(stored_shards, is_unknown))
+      continue;
+    const ShardMap node_map = HIVEFS_CO_TRY(co_await CallNode(
+        router_.GetEndpoint(), *node, GetShardMapRequest{}, GetTime() + kPollTimeout));
+    spdlog::warn("{} knows other shard splits than map version {}", node->name, map->version);
+    const auto add_splits = [&](ShardMap& next_map) {
+      AddMissingSplits(node_map, next_map);
+      for (const ShardId shard : stored_shards) SplitUntilShardExists(next_map, shard);
+      return Status();
+    };
+    co_return co_await state_.ModifyShardMap(add_splits, map->version + 1);
+  }
+  co_return Status();
+}
+
 bool PlacementDriver::HasForkedReplicas() const {
   return std::ranges::any_of(reports_, [](const auto& report) {
     return std::ranges::any_of(report.second.replicas, &RaftReplicaStatus::has_forked);
@@ -232,6 +287,8 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
       did_every_node_report_ && std::ranges::all_of(reports_, [&](const auto& report) {
         return !report.second.IsFirstDiskLow() && space.HasSpaceForAnyShard(report.first);
       });
+  const SplitTriggers triggers = GetSplitTriggers(map, space, shard_split_bytes_);
+  if (std::exchange(split_triggers_, triggers) != triggers) settled_map_version_ = 0;
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
       settled_map_version_ == map.version && blocked_moves_.empty()) {
     return;
@@ -239,16 +296,24 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   settled_map_version_ = 0;
   const ShardMap previous_map = map;
   FinishMoves(map);
-  map = PlanReplicaMoves(map, GetConditions(map, dead_node_timeout_));
+  const PlacementConditions conditions = GetConditions(map, dead_node_timeout_);
+  map = PlanReplicaMoves(map, conditions);
   PostponeMovesToOutdatedNodes(previous_map, reports_, map);
+  const std::vector<ShardId> due_splits = ListDueSplits(map, conditions);
+  has_due_splits_ = !due_splits.empty();
+  if (map == previous_map && !conditions.has_growing_shards)
+    StartSplits(map, due_splits, conditions);
   if (map != previous_map) {
-    spdlog::info("proposing shard map version {}: {} of {} nodes answer, {} shards are moving",
-                 map.version + 1, reports_.size(), previous_map.nodes.size(),
-                 CountMovingShards(map));
+    spdlog::info(
+        "proposing shard map version {}: {} of {} nodes answer, {} shards are moving, {} are "
+        "splitting",
+        map.version + 1, reports_.size(), previous_map.nodes.size(), CountMovingShards(map),
+        map.chunk_shards.size() - previous_map.chunk_shards.size());
     return;
   }
   const PlacementConditions worst_case = GetConditions(map, 0s);
   if (CountMovingShards(map) == blocked_moves_.size() && !worst_case.has_growing_shards &&
+      !has_due_splits_ && !HasEstimatedStatistics(reports_) &&
       worst_case.available_shards.size() == map.ListShards().size() &&
       std::ranges::all_of(reports_,
                           [](const auto& report) {
@@ -331,6 +396,8 @@ PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
   PlacementConditions conditions = GetReportedConditions(map, reports_);
   conditions.blocked_move_count = blocked_moves_.size();
+  conditions.shard_split_bytes = shard_split_bytes_;
+  if (state_.loss_progress().state != AcceptedLossState::kNone) conditions.allows_splits = false;
   for (const auto& [node, start_time] : silence_start_times_) {
     if (GetTime() - start_time >= dead_node_timeout && !reports_.contains(node)) {
       conditions.dead_nodes.insert(node);

@@ -11,7 +11,9 @@
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "control/slow_node_detector.h"
+#include "control/split_planner.h"
 #include "control/stop_marks.h"
+#include "protocol/shard_admin.h"
 
 namespace hivefs {
 
@@ -27,6 +29,7 @@ class PlacementDriver {
   Task<Result<ShardMap>> HandleRequest(RemoveNodeRequest request);
   Task<Result<ShardMap>> HandleRequest(AnnounceStopRequest request);
   Task<Result<ShardMap>> HandleRequest(RevokeCredentialsRequest request);
+  Task<Result<ShardMap>> HandleRequest(SplitShardRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
   // As of the last round.
   bool HasForkedReplicas() const;
@@ -43,6 +46,7 @@ class PlacementDriver {
   Task<> RunRounds();
   Task<Status> RunRound();
   Task<Status> AdoptNewestMap();
+  Task<Status> AdoptReportedSplits();
   Task<NodeReports> PollNodes();
   PlacementConditions GetConditions(const ShardMap& map, Duration dead_node_timeout) const;
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
@@ -61,6 +65,8 @@ class PlacementDriver {
   Replica& replica_;
   ControlState& state_;
   const Duration dead_node_timeout_;
+  const uint64_t shard_split_bytes_;
+  const bool are_splits_enabled_;
   StopMarks stop_marks_;
   CapacityTracker capacities_;
   NodeReports reports_;  // Of the last round.
@@ -71,6 +77,8 @@ class PlacementDriver {
   uint64_t settled_map_version_ = 0;
   bool was_every_node_usable_ = false;  // When the placement was last planned.
   bool did_every_node_report_ = false;  // At the same time.
+  bool has_due_splits_ = false;         // At the same time.
+  SplitTriggers split_triggers_;        // At the same time.
   uint64_t started_round_count_ = 0;
   uint64_t last_successful_round_ = 0;
   Notifier round_requested_;

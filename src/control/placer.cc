@@ -191,7 +191,7 @@ double Placer::GetHolderLoad(NodeId node, int64_t added_prefix_count) const {
   return static_cast<double>(weight.prefix_count + added_prefix_count) / weight.writable_bytes;
 }
 
-bool Placer::CanMoveHolder(const ShardInfo& shard, NodeId source, NodeId target) const {
+bool Placer::CanSucceedHolder(const ShardInfo& shard, NodeId source, NodeId target) const {
   const size_t index = FindVoterIndex(shard, source);
   if (Contains(GetBaseVoters(map_, shard), target) || low_first_disk_nodes_.contains(target) ||
       GetRackCost(shard, index, target) > GetRackCost(shard, index, source) ||
@@ -199,13 +199,15 @@ bool Placer::CanMoveHolder(const ShardInfo& shard, NodeId source, NodeId target)
        CountExcessVoters(shard, target, source) > CountExcessVoters(shard, source, source))) {
     return false;
   }
-  // Writers stop when `source` is full, so a margin beyond its free space would protect nothing.
-  if (!space_.HasSpace(target, shard.id, std::min(kMoveMargin, space_.GetFreeFraction(source))))
-    return false;
   // With two replicas, the third base voter may become the holder instead.
   ShardInfo moved = shard;
   moved.nodes[index] = target;
   return Contains(GetHolderNodes(map_, moved), target);
+}
+
+bool Placer::HasSpaceToBalance(const ShardInfo& shard, NodeId source, NodeId target) const {
+  // Writers stop when `source` is full, so a margin beyond its free space would protect nothing.
+  return space_.HasSpace(target, shard.id, std::min(kMoveMargin, space_.GetFreeFraction(source)));
 }
 
 void Placer::MoveReplica(ShardInfo& shard, NodeId source, NodeId target) {

@@ -45,9 +45,11 @@ class Placer {
   // The number of hash prefixes that the candidate `node` holds, plus `added_prefix_count`, for
   // each byte that it can store. It requires is_weighted().
   double GetHolderLoad(NodeId node, int64_t added_prefix_count = 0) const;
-  // True if `target` has space for `shard`, would succeed the holder `source`, and would leave the
-  // shard no more dependent on one rack.
-  bool CanMoveHolder(const ShardInfo& shard, NodeId source, NodeId target) const;
+  // True if `target` would succeed the holder `source`, and would leave `shard` no more dependent
+  // on one rack.
+  bool CanSucceedHolder(const ShardInfo& shard, NodeId source, NodeId target) const;
+  // True if `target` has space for `shard`, in a move that only balances it with `source`.
+  bool HasSpaceToBalance(const ShardInfo& shard, NodeId source, NodeId target) const;
   // True if this plan already starts as many moves to `node` as it may.
   bool HasMoveLimit(NodeId node) { return move_counts_[node] >= max_move_count_; }
   void MoveReplica(ShardInfo& shard, NodeId source, NodeId target);

@@ -8,7 +8,6 @@ namespace hivefs {
 namespace {
 
 constexpr uint32_t kMaxMetadataShardCount = 1024;
-constexpr uint32_t kMaxChunkShardCount = 4096;
 
 std::vector<ShardInfo> SplitRange(uint32_t first_id, uint32_t shard_count, uint32_t range_size) {
   std::vector<ShardInfo> shards;

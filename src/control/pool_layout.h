@@ -8,6 +8,7 @@
 
 namespace hivefs {
 
+inline constexpr uint32_t kMaxChunkShardCount = 4096;
 inline constexpr uint32_t kMaxReplicaCount = 5;
 inline constexpr uint32_t kMaxNodeCount = 1024;
 

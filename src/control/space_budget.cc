@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node_status/node_space.h"
+#include "protocol/shard_split.h"
 
 namespace hivefs {
 namespace {
@@ -94,7 +95,13 @@ uint64_t SpaceBudget::GetMissingBytes(NodeId node, ShardId shard) const {
 int64_t SpaceBudget::GetMissingBytes(const NodeBudget& node, ShardId shard) const {
   const int64_t shard_bytes = shard_bytes_.at(shard);
   const auto entry = node.replicas.find(shard);
-  if (entry == node.replicas.end()) return shard_bytes;
+  if (entry == node.replicas.end()) {
+    // The node's report may precede its split.
+    while ((shard = GetParentShard(shard))) {
+      if (node.replicas.contains(shard)) return 0;
+    }
+    return shard_bytes;
+  }
   const ChunkShardStatistics& replica = entry->second;
   const uint64_t mean_bytes = shard_bytes / std::max<uint64_t>(replica.chunk_count, 1);
   return std::max(shard_bytes - GetReplicaBytes(replica),

@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "audit/audit_service.h"
 #include "node/level_service.h"
+#include "protocol/shard_split.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -71,6 +72,7 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
   if (const uint64_t count = reconciler_.unbootstrapped_shard_count(); count != 0)
     report.unbootstrapped_shard_count = count;
   if (disks_.HasRecentChange()) report.has_changed_disks = true;
+  report.split_digest = GetSplitDigest(*components_.router->GetShardMap());
   report.hosts_last_node_id = components_.endpoint->GetHostsLastNodeId();
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();

@@ -99,6 +99,13 @@ bool AddMissingSplits(const ShardMap& source, ShardMap& map) {
   return has_split;
 }
 
+uint64_t GetSplitDigest(const ShardMap& map) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t digest = 0;
+  for (const ShardInfo& shard : map.chunk_shards) digest = (digest + shard.id.value) * kMultiplier;
+  return digest;
+}
+
 std::span<const ShardInfo> FindOverlappingShards(const ShardMap& map, ShardId shard) {
   const auto get_begin_key = [](const ShardInfo& info) { return GetBeginKey(info.id); };
   const auto get_end_key = [](const ShardInfo& info) { return GetEndKey(info.id); };

@@ -31,6 +31,8 @@ std::array<ShardInfo, 2> MakeChildShards(const ShardInfo& shard);
 bool SplitUntilShardExists(ShardMap& map, ShardId shard);
 // Adds the splits of `source` that `map` lacks. Returns whether there were any.
 bool AddMissingSplits(const ShardMap& source, ShardMap& map);
+// Differs between maps of one pool that have different splits.
+uint64_t GetSplitDigest(const ShardMap& map);
 
 // The chunk shards of `map` that share prefixes with `shard`, in range order: `shard` itself, or
 // its descendants, or one ancestor if `map` predates `shard`. Empty if `shard` is no chunk shard.

@@ -1,13 +1,14 @@
 #include "metadata/leader/shared_chunks.h"
 
 #include "metadata/state/file_map.h"
-#include "rpc/fan_out.h"
+#include "rpc/split_retry.h"
 #include "transfer/shard_groups.h"
 
 namespace hivefs::metadata {
+namespace {
 
-Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
-                                               const std::vector<Extent>& extents) {
+Task<Result<ChunkCounts>> LookUpReferenceCounts(ShardRouter& router,
+                                                const std::vector<Extent>& extents) {
   constexpr Duration kLookupTimeout = 30s;
   std::vector<ChunkDescriptor> chunks;
   chunks.reserve(extents.size());
@@ -34,6 +35,13 @@ Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
     }
   }
   co_return counts;
+}
+
+}  // namespace
+
+Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
+                                               const std::vector<Extent>& extents) {
+  return RepeatAfterSplit([&router, &extents] { return LookUpReferenceCounts(router, extents); });
 }
 
 Task<Status> SharedChunks::ClassifyExtents(std::vector<Extent> extents) {
