@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "io/tls/aes_gcm_vaes.h"
 #include "io/tls/openssl.h"
 
 #ifdef HIVEFS_HAS_IPSEC_MB
@@ -140,8 +141,16 @@ class OpenSslAesGcm final : public AesGcm {
 
 std::unique_ptr<AesGcm> AesGcm::Create(const Key& key) {
 #ifdef HIVEFS_HAS_IPSEC_MB
-  if (GetManager() != nullptr) return std::make_unique<IpsecMbAesGcm>(key);
+  if (GetManager() != nullptr) {
+    std::unique_ptr<AesGcm> cipher =
+        GetManager()->used_arch == IMB_ARCH_AVX512 ? nullptr : CreateVaesAesGcm(key);
+    return cipher ? std::move(cipher) : std::make_unique<IpsecMbAesGcm>(key);
+  }
 #endif
+  return CreateWithOpenSsl(key);
+}
+
+std::unique_ptr<AesGcm> AesGcm::CreateWithOpenSsl(const Key& key) {
   return std::make_unique<OpenSslAesGcm>(key);
 }
 

@@ -7,15 +7,16 @@
 
 namespace hivefs {
 
-// AES-128-GCM under one key. It uses ipsec-mb if the build has it and it supports the processor,
-// and OpenSSL otherwise.
+// AES-128-GCM under one key.
 class AesGcm {
  public:
   static constexpr size_t kTagSize = 16;
   using Key = std::array<uint8_t, 16>;
   using Nonce = std::array<uint8_t, 12>;
 
+  // Uses the fastest of ipsec-mb, io/tls/aes_gcm_vaes.h and OpenSSL that supports the processor.
   static std::unique_ptr<AesGcm> Create(const Key& key);
+  static std::unique_ptr<AesGcm> CreateWithOpenSsl(const Key& key);
   virtual ~AesGcm() = default;
 
   // A message is encrypted by one Start, any number of EncryptBytes and one Finish.
