@@ -1,141 +1,24 @@
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
-#include "admin/pool_directory.h"
 #include "async/wait.h"
 #include "cli/command.h"
 #include "cli/http_server.h"
-#include "cli/options.h"
+#include "cli/mount_arguments.h"
 #include "cli/process.h"
-#include "config/quantity.h"
+#include "client/snapshots/snapshot_host.h"
 #include "fuse/caller/mount_requirements.h"
 #include "fuse/mount/exit_watchdog.h"
-#include "fuse/mount/fuse_mount.h"
 #include "fuse/mount/mount_control.h"
 #include "fuse/mount/position_probe.h"
-#include "io/credentials.h"
-#include "io/posix_file.h"
+#include "fuse/snapshots/snapshot_session.h"
 #include "io/scheduler_slice.h"
 
 namespace hivefs {
 namespace {
-
-constexpr Duration kDefaultStopTimeout = 20s;
-
-struct MountArguments {
-  std::string config_path;
-  std::string journal_path;
-  std::optional<uint64_t> journal_bytes;
-  std::optional<uint64_t> memory_bytes;
-  std::optional<Duration> write_wait;
-  std::optional<Duration> stop_timeout;
-  std::optional<Duration> connect_timeout;
-  std::string log_path;
-  std::vector<std::string> mount_options;
-  bool read_only = false;
-  bool remount = false;
-  bool foreground = false;
-  bool no_polling = false;
-  FuseMountOptions fuse;
-};
-
-// Applies one word of `-o`, as mount(8) passes it from fstab.
-Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
-  // Options of mount(8) itself, of access times, which reads never change, and those that a remount
-  // copies from /proc/mounts.
-  const std::set<std::string> ignored_flags = absl::StrSplit(
-      "defaults auto noauto nofail _netdev user users nouser owner group comment silent loud atime "
-      "noatime relatime norelatime diratime nodiratime strictatime nostrictatime lazytime "
-      "nolazytime user_id group_id default_permissions allow_other",
-      ' ');
-  const auto [key, value] =
-      std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
-  if (key == "config") {
-    arguments.config_path = value;
-  } else if (key == "journal") {
-    arguments.journal_path = value;
-  } else if (key == "log-file") {
-    arguments.log_path = value;
-  } else if (key == "journal-size") {
-    arguments.journal_bytes = HIVEFS_TRY(ParseSize(value));
-  } else if (key == "memory") {
-    arguments.memory_bytes = HIVEFS_TRY(ParseSize(value));
-  } else if (key == "write-wait") {
-    arguments.write_wait = HIVEFS_TRY(ParseDuration(value));
-  } else if (key == "stop-timeout") {
-    arguments.stop_timeout = HIVEFS_TRY(ParseDuration(value));
-  } else if (key == "connect-timeout") {
-    arguments.connect_timeout = HIVEFS_TRY(ParseDuration(value));
-  } else if (key == "no-polling" || key == "read-only" || key == "foreground") {
-    bool& flag = key == "no-polling"  ? arguments.no_polling
-                 : key == "read-only" ? arguments.read_only
-                                      : arguments.foreground;
-    flag = true;
-    if (option != key && !absl::SimpleAtob(value, &flag)) {
-      return {ErrorCode::kInvalidArgument, "expected true or false"};
-    }
-  } else if (option == "remount") {
-    arguments.remount = true;
-  } else if (key == "source") {
-    arguments.fuse.kernel_options.SetSource(value);
-  } else if (!arguments.fuse.kernel_options.SetFlag(option) && !key.empty() &&
-             !ignored_flags.contains(key) && !key.starts_with("x-")) {
-    return {ErrorCode::kInvalidArgument, "unknown option; see `hivefs mount --help`"};
-  }
-  return {};
-}
-
-// The command line overrides the [mount] table, which overrides the defaults.
-Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments,
-                                                 const Config& config) {
-  const Identity identity = HIVEFS_TRY(InspectCredentialFile(config.credential_path)).identity;
-  if (identity.role != Role::kHost && identity.role != Role::kReadOnlyHost) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "credential {} has the role {}; mount with a host's configuration, which "
-                     "`hivefs host add` creates",
-                     config.credential_path, GetRoleName(identity.role));
-  }
-  FilesystemOptions options{.node_addresses = config.node_addresses,
-                            .last_node_ids = HIVEFS_TRY(LoadLastNodeIds(config)),
-                            .detects_journal_copies = true,
-                            .stop_timeout = arguments.stop_timeout.value_or(kDefaultStopTimeout)};
-  std::string path =
-      arguments.journal_path.empty() ? config.mount.journal_path : arguments.journal_path;
-  if (path.empty()) path = fmt::format("/var/lib/hivefs/{}.journal", identity.name);
-  std::error_code error;
-  // The journal is renamed to its path, and only an existing target has a canonical one.
-  if (std::filesystem::is_symlink(path, error) && !std::filesystem::exists(path, error)) {
-    HIVEFS_TRY(OpenDescriptor(path, O_WRONLY | O_CREAT)
-                   .status()
-                   .WithContext("the target of the journal's symlink"));
-  }
-  options.journal_path = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
-  if (error) return Status::FromErrno(error.value(), "journal " + path);
-  if (std::filesystem::is_other(options.journal_path, error)) {
-    return MakeError(ErrorCode::kInvalidArgument, "journal {} is not a regular file", path);
-  }
-  options.journal_size =
-      arguments.journal_bytes.value_or(config.mount.journal_bytes.value_or(options.journal_size));
-  options.memory_bytes =
-      arguments.memory_bytes.value_or(config.mount.memory_bytes.value_or(options.memory_bytes));
-  if (options.memory_bytes < kMinMountMemoryBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "--memory is {} bytes; expected at least {}",
-                     options.memory_bytes, FormatSize(kMinMountMemoryBytes));
-  }
-  options.write_wait =
-      arguments.write_wait.value_or(config.mount.write_wait.value_or(options.write_wait));
-  options.connect_timeout = arguments.connect_timeout.value_or(options.connect_timeout);
-  options.read_only = arguments.read_only || arguments.fuse.kernel_options.IsReadOnly() ||
-                      identity.role == Role::kReadOnlyHost;
-  return options;
-}
 
 // Returns the result of `future`, or nullopt at SIGTERM or SIGINT.
 template <typename Value>
@@ -168,24 +51,54 @@ Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environme
   }
 }
 
-Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arguments,
-                        const Config& config, const FilesystemOptions& options,
-                        const ExitWatchdog& watchdog) {
-  const auto filesystem = HIVEFS_CO_TRY(co_await StartFilesystem(environment, options));
-  FuseMount mount(environment, *filesystem, arguments.fuse);
-  HIVEFS_CO_TRY(co_await mount.Mount(watchdog));
-  spdlog::info("mounted at {} with journal {}", arguments.fuse.mount_point, options.journal_path);
-
-  const auto http_server = StartHostHttpServer(config, [&] { return filesystem->GetHostStatus(); });
-  if (!http_server.ok())
-    spdlog::warn("metrics are unavailable: {}", http_server.status().message());
-
+Task<> RunUntilUnmounted(LinuxEnvironment& environment, FuseMount& mount) {
   TaskScope scope;
   co_await AwaitUnlessSignalled(environment, scope.Submit([&] {
     NotifyReady();  // Only now does a signal no longer end the process.
     return mount.WaitUntilDisconnected();
   }));
   co_await mount.Unmount();
+}
+
+// It serves no metrics, because `http_address` belongs to the host's mount of the live files.
+Task<Status> ServeSnapshot(LinuxEnvironment& environment, const MountArguments& arguments,
+                           const FilesystemOptions& options, const ExitWatchdog& watchdog) {
+  const auto host = HIVEFS_CO_TRY(co_await SnapshotHost::Start(
+      environment, options, *arguments.snapshot, arguments.subdirectory));
+  FuseMount mount(arguments.fuse, [&](FuseDevice& device) {
+    return std::make_unique<SnapshotSession>(environment, *host, device);
+  });
+  HIVEFS_CO_TRY(co_await mount.Mount(watchdog));
+  spdlog::info("mounted snapshot {} at {}", *arguments.snapshot, arguments.fuse.mount_point);
+  co_await RunUntilUnmounted(environment, mount);
+  const HostStatus status = host->GetHostStatus();
+  spdlog::info("unmounted after {} requests; read {} bytes, and downloaded {} bytes",
+               status.operation_count, status.read_bytes, status.downloaded_bytes);
+  co_return Status();
+}
+
+Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arguments,
+                        const Config& config, const FilesystemOptions& options,
+                        const ExitWatchdog& watchdog) {
+  const auto filesystem = HIVEFS_CO_TRY(co_await StartFilesystem(environment, options));
+  if (arguments.fuse.position_advance != PositionAdvance::kIfSynchronous) {
+    spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
+  }
+  FuseMount mount(arguments.fuse, [&](FuseDevice& device) {
+    return std::make_unique<FuseSession>(environment, *filesystem, device, arguments.fuse);
+  });
+  // The first requests can precede the return of Mount.
+  filesystem->SetSyncModeSource([&] { return arguments.fuse.kernel_options.GetSyncMode(); });
+  HIVEFS_CO_TRY(co_await mount.Mount(watchdog));
+  filesystem->SetSyncModeSource(mount.MonitorSyncMode());
+  spdlog::info("mounted at {} with journal {}", arguments.fuse.mount_point, options.journal_path);
+
+  const auto http_server = StartHostHttpServer(config, [&] { return filesystem->GetHostStatus(); });
+  if (!http_server.ok())
+    spdlog::warn("metrics are unavailable: {}", http_server.status().message());
+
+  co_await RunUntilUnmounted(environment, mount);
+  TaskScope scope;
   const auto outcome = co_await AwaitFor(
       arguments.stop_timeout.value_or(kDefaultStopTimeout),
       AwaitUnlessSignalled(environment, scope.Submit([&] { return filesystem->Shutdown(); })));
@@ -220,9 +133,7 @@ Status ChangeMountFlags(const FuseMountOptions& options) {
 }
 
 Status RunMount(MountArguments& arguments) {
-  for (const std::string& option : arguments.mount_options) {
-    HIVEFS_TRY(ApplyMountOption(option, arguments).WithContext("-o " + option));
-  }
+  HIVEFS_TRY(ResolveMountOptions(arguments));
   if (arguments.remount) return ChangeMountFlags(arguments.fuse);
   HIVEFS_TRY(CheckMountRequirements());
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
@@ -245,18 +156,13 @@ Status RunMount(MountArguments& arguments) {
   if (!config.event_loop_count)
     config.event_loop_count = std::clamp<uint64_t>(parallelism / 2, 1, 4);
 
-  if (!arguments.foreground) {
-    std::error_code error;  // Daemonize reports a directory that is still missing.
-    std::filesystem::create_directories(std::filesystem::path(options.journal_path).parent_path(),
-                                        error);
-    HIVEFS_TRY(
-        Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
-  }
-  arguments.fuse.position_advance = ProbePositionAdvance();
+  if (!arguments.foreground) HIVEFS_TRY(Daemonize(PrepareMountLog(arguments, options)));
+  if (!arguments.snapshot) arguments.fuse.position_advance = ProbePositionAdvance();
   RequestShortSchedulerSlice();
   const ExitWatchdog watchdog;
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
-    return ServeMount(environment, arguments, config, options, watchdog);
+    return arguments.snapshot ? ServeSnapshot(environment, arguments, options, watchdog)
+                              : ServeMount(environment, arguments, config, options, watchdog);
   });
 }
 
@@ -264,34 +170,7 @@ const CommandRegistration kMountCommand([](CLI::App& program) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App& command = AddCommand(program, "mount", "Mount the pool on this host",
                                  "/mnt/hive --config render-01.toml --journal /cache/journal");
-  command.add_option("MOUNTPOINT", arguments->fuse.mount_point, "An existing directory")
-      ->required();
-  AddConfigOption(command, arguments->config_path, "host.toml");
-  command.add_option("--journal", arguments->journal_path,
-                     "The journal file on a local disk (default: /var/lib/hivefs/HOST.journal)");
-  AddSizeOption(command, "--journal-size", arguments->journal_bytes,
-                "The journal's size (default: 900MiB)");
-  AddSizeOption(command, "--memory", arguments->memory_bytes,
-                "Memory for caches and buffers (default: 384MiB)");
-  AddDurationOption(command, "--write-wait", arguments->write_wait,
-                    "How long a writer waits for a file that another host owns (default: 30s)");
-  AddDurationOption(command, "--connect-timeout", arguments->connect_timeout,
-                    "How long to wait for the first node to answer (default: 10s)");
-  AddDurationOption(command, "--stop-timeout", arguments->stop_timeout,
-                    "How long to drain the journal after SIGTERM or umount (default: 20s)");
-  command.add_flag("--read-only", arguments->read_only, "Refuse all changes");
-  command.add_flag("--no-polling", arguments->no_polling,
-                   "Do not poll for the next request; saves CPU time and adds latency");
-  command.add_flag("-f,--foreground", arguments->foreground,
-                   "Stay in the foreground, and log to stderr");
-  command.add_option("--log-file", arguments->log_path,
-                     "The log file of the daemon (default: JOURNAL.log)");
-  command
-      .add_option(
-          "-o", arguments->mount_options,
-          "Options as in fstab: ro, suid, dev, noexec, sync, and the options above as NAME=VALUE")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  AddMountOptions(command, *arguments);
   SetAction(command, [arguments] { return RunMount(*arguments); });
 });
 

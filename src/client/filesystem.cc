@@ -83,6 +83,11 @@ KernelInodeTable& Filesystem::GetKernelInodeTable() { return host_->context.node
 
 SnapshotReader& Filesystem::GetSnapshotReader() { return host_->snapshots; }
 
+std::shared_ptr<FileContent> Filesystem::OpenSnapshotContent(SnapshotId snapshot,
+                                                             const Inode& inode) {
+  return host_->context.contents.OpenSnapshotContent(snapshot, inode);
+}
+
 uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 
 Task<Status> Filesystem::Drain() {

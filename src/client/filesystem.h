@@ -13,6 +13,7 @@
 #include "io/environment.h"
 #include "protocol/control_host_status.h"
 #include "protocol/posix_acl.h"
+#include "protocol/snapshot_id.h"
 
 namespace hivefs {
 
@@ -47,6 +48,8 @@ class Filesystem {
   void SetSyncModeSource(std::function<SyncMode()> get_mode);
   KernelInodeTable& GetKernelInodeTable();
   SnapshotReader& GetSnapshotReader();
+  // Returns a source for CopyFileRange. `inode` is a regular file of `snapshot`.
+  std::shared_ptr<FileContent> OpenSnapshotContent(SnapshotId snapshot, const Inode& inode);
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();

@@ -30,8 +30,9 @@ struct HostComponents {
   SpaceReporter space{*context.router};
   HostCallbackService callbacks{context, executor, ownership};
   WriteThroughService write_through{*context.router, *context.pipeline, context.contents};
-  SnapshotReader snapshots{*context.router,
-                           std::bind_front(&ContentStore::OpenSnapshotContent, &context.contents)};
+  SnapshotReader snapshots{*context.router, context.contents.chunk_cache(),
+                           context.contents.readers(),
+                           context.options.memory_bytes / kSnapshotMemoryDivisor};
   JournalSupervisor supervisor{context.environment, *context.router, *context.pipeline,
                                context.options.memory_bytes / kPipelineMemoryDivisor,
                                [this](const OwnershipLoss& loss) {

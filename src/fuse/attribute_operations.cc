@@ -212,9 +212,15 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
 }
 
 Task<Status> HandleGetSpace(FuseRequest& request) {
+  ReplySpace(request, HIVEFS_CO_TRY(co_await request.filesystem().GetSpace()));
+  co_return Status();
+}
+
+}  // namespace
+
+void ReplySpace(KernelRequest& request, const FilesystemSpace& space) {
   constexpr uint64_t kBlockSize = 4096;
   constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
-  const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
   struct statvfs reply{};
   reply.f_bsize = reply.f_frsize = kBlockSize;
   reply.f_blocks = space.total_bytes / kBlockSize;
@@ -223,12 +229,9 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
   reply.f_ffree = reply.f_favail = kFreeInodeCount;
   reply.f_namemax = kMaxNameLength;
   request.SendReply(fuse_reply_statfs, &reply);
-  co_return Status();
 }
 
-}  // namespace
-
-Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity) {
+Status ReplyXattrBytes(KernelRequest& request, const std::string& bytes, size_t capacity) {
   if (capacity == 0) {
     request.SendReply(fuse_reply_xattr, bytes.size());
   } else if (bytes.size() <= capacity) {
@@ -239,7 +242,7 @@ Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t ca
   return {};
 }
 
-Status ReplyXattrNames(FuseRequest& request, const std::vector<std::string>& names,
+Status ReplyXattrNames(KernelRequest& request, const std::vector<std::string>& names,
                        size_t capacity) {
   std::string list;
   for (const std::string& name : names) {

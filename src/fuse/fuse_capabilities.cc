@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "fuse/transport/fuse_dispatcher.h"
+#include "fuse/fuse_operations.h"
 #include "fuse/transport/message_reader.h"
 
 namespace hivefs {
@@ -20,6 +20,7 @@ constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FU
                                    FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
                                    FUSE_CAP_CACHE_SYMLINKS;
 constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | FUSE_SETXATTR_EXT;
+constexpr unsigned kCongestionThreshold = 48;  // Limits speculative readahead and writeback.
 
 // Non-zero only while this thread processes an INIT message.
 thread_local uint32_t pending_init_flags = 0;
@@ -58,7 +59,7 @@ Status CheckKernelFeatures(std::span<const char> message) {
 
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection) {
   DirectIoMode& direct_io =
-      static_cast<FuseDispatcher*>(user_data)->context().files.direct_io_mode();
+      GetLiveContext(*static_cast<FuseDispatcher*>(user_data)).files.direct_io_mode();
   direct_io.kernel_minor_version = connection->proto_minor;
   connection->want = connection->capable & kCapabilities;
   // On other kernels, io_uring would continue a short direct transfer at its first offset.
@@ -66,7 +67,16 @@ void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection) {
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead and RELEASE share these slots with writebacks, which can wait for another host.
   connection->max_background = UINT16_MAX;
-  connection->congestion_threshold = 48;  // Limits speculative readahead and writeback.
+  connection->congestion_threshold = kCongestionThreshold;
+}
+
+// The kernel keeps locks by itself. Each listing has attributes, since they never expire.
+void NegotiateSnapshotCapabilities(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->want = connection->capable & kCapabilities &
+                     ~(FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_READDIRPLUS_AUTO);
+  connection->max_write = kMaxFuseWriteBytes;  // It also limits the size of a read.
+  connection->max_background = UINT16_MAX;
+  connection->congestion_threshold = kCongestionThreshold;
 }
 
 void RouteRepliesToDevice(fuse_session* session, int descriptor) {

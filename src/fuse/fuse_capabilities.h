@@ -10,8 +10,9 @@
 
 namespace hivefs {
 
-// The `init` callback of libfuse.
+// The `init` callbacks of libfuse, for a mount of the live filesystem and for one of a snapshot.
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
+void NegotiateSnapshotCapabilities(void* user_data, fuse_conn_info* connection);
 
 // Fails if the INIT `message` lacks a feature that the mount needs.
 Status CheckKernelFeatures(std::span<const char> message);

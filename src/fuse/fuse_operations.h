@@ -3,6 +3,7 @@
 // The libfuse callback table. Its user data is a FuseDispatcher.
 
 #include "fuse/transport/fuse_dispatcher.h"
+#include "fuse/transport/fuse_request.h"
 
 namespace hivefs {
 
@@ -16,9 +17,11 @@ void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);
 
 // For these two, a `capacity` of 0 asks for the size.
-Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity);
-Status ReplyXattrNames(FuseRequest& request, const std::vector<std::string>& names,
+Status ReplyXattrBytes(KernelRequest& request, const std::string& bytes, size_t capacity);
+Status ReplyXattrNames(KernelRequest& request, const std::vector<std::string>& names,
                        size_t capacity);
+
+void ReplySpace(KernelRequest& request, const FilesystemSpace& space);
 
 // Returns the result of an LSEEK in a file of `size` bytes. `seek` finds the exact boundaries.
 using SeekFunction = std::function<Task<Result<uint64_t>>(uint64_t offset, int whence)>;
@@ -34,13 +37,19 @@ Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node);
 // Runs `change` of the entries of the request's node.
 Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change);
 
+// Only for a mount of the live filesystem.
+inline FuseContext& GetLiveContext(FuseDispatcher& dispatcher) {
+  return static_cast<FuseContext&>(dispatcher.context());
+}
+
 // The libfuse callback for the coroutine `Handler(FuseRequest&, parameters...)`. The arguments are
 // valid only during the callback, so the handler's parameters are owning types that they convert
 // to.
 template <auto Handler, typename... Arguments>
 void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... arguments) {
-  auto& dispatcher = *static_cast<FuseDispatcher*>(fuse_req_userdata(raw_request));
-  std::unique_ptr<FuseRequest> request = dispatcher.CreateRequest(raw_request, KernelNodeId{node});
+  FuseDispatcher& dispatcher = FuseDispatcher::FromRequest(raw_request);
+  FuseContext& context = GetLiveContext(dispatcher);
+  auto request = dispatcher.CreateRequest<FuseRequest>(context, raw_request, KernelNodeId{node});
   FileHandleId handle;  // The first one, which belongs to `node`.
   [[maybe_unused]] const auto use_handle = [&]<typename Argument>(const Argument& argument) {
     if constexpr (std::is_same_v<Argument, fuse_file_info*>) {
@@ -50,7 +59,7 @@ void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... argum
     }
   };
   (use_handle(arguments), ...);
-  dispatcher.context().files.RecordRequest(request->GetCall(handle), request->extras().opcode);
+  context.files.RecordRequest(request->GetCall(handle), request->extras().opcode);
   Task<Status> handler = Handler(*request, std::move(arguments)...);
   dispatcher.StartHandler(std::move(request), std::move(handler));
 }

@@ -1,6 +1,5 @@
 #include "fuse/fuse_session.h"
 
-#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
@@ -14,11 +13,6 @@
 
 namespace hivefs {
 namespace {
-
-bool HasWaitingCaller(uint32_t opcode) {
-  return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
-         opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
-}
 
 // Returns the name that follows the header and `argument_size` bytes of `message`.
 std::string GetName(const FuseMessageReader::Message& message, size_t argument_size) {
@@ -58,9 +52,11 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
               .reload_file = std::bind_front(&KernelFileCache::ReloadPermissions, &files_)}),
       write_spill_(environment, options_.spill_directory),
       files_(filesystem, device),
-      dispatcher_(
-          {environment, device, filesystem, names_, write_intake_, page_prefetcher_, files_},
-          [this] { device_.RecordReply(); }) {
+      context_{{environment, device, write_intake_, filesystem.GetSnapshotReader()},
+               filesystem,
+               names_,
+               page_prefetcher_,
+               files_} {
   files_.direct_io_mode().is_synchronous =
       options_.position_advance == PositionAdvance::kIfSynchronous;
   if (options_.position_advance == PositionAdvance::kWithoutDirectFlag) {
@@ -68,38 +64,16 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
   }
 }
 
-// libfuse only parses requests and encodes replies. It needs a descriptor, but does no I/O on it.
-Status FuseSession::CreateLibfuseSession() {
+Task<Status> FuseSession::Start() {
   fuse_lowlevel_ops operations = MakeMountOperations();
   operations.init = NegotiateFuseCapabilities;
-
-  std::string program = "hivefs";
-  std::array words{program.data()};
-  fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
-  session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), &dispatcher_));
-  fuse_opt_free_args(&arguments);
-  if (!session_) return MakeError(ErrorCode::kUnavailable, "cannot create a libfuse session");
-  const int descriptor = open("/dev/null", O_RDWR | O_CLOEXEC);
-  if (descriptor < 0) return Status::FromErrno(errno, "/dev/null");
-  RouteRepliesToDevice(session_.get(), descriptor);
-  return {};
-}
-
-Task<Status> FuseSession::Start() {
-  HIVEFS_CO_TRY(CreateLibfuseSession());
+  HIVEFS_CO_TRY(CreateLibfuseSession(operations, dispatcher_));
   tasks_.Spawn(ReceiveRequests());
   tasks_.Spawn(names_.PollOpenNodes([this] {
     const auto nodes = std::views::keys(files_.inodes().open_inodes());
     return std::vector<KernelNodeId>(nodes.begin(), nodes.end());
   }));
-  while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();
-  if (!is_disconnected_) co_return *init_status_;
-  co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",
-                      options_.mount_point);
-}
-
-Task<> FuseSession::WaitUntilDisconnected() {
-  while (!is_disconnected_) co_await state_changed_.Wait();
+  co_return co_await WaitForInit();
 }
 
 void FuseSession::RefuseRequests() {
@@ -108,10 +82,8 @@ void FuseSession::RefuseRequests() {
   files_.Stop();
 }
 
-bool FuseSession::IsIdle() { return dispatcher_.context().worker_reply_count == 0; }
-
 Task<> FuseSession::ReceiveRequests() {
-  while (!is_disconnected_) {
+  while (!is_disconnected()) {
     if (write_intake_.IsFull() && !write_spill_.IsAvailable()) {
       co_await write_intake_.WaitForSpace();
     }
@@ -133,18 +105,11 @@ bool FuseSession::ProcessMessage() {
       files_.RecordEmptyQueue();
       return queue_.WarmWriteBuffer();
     }
-    if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
-    if (errno != ENODEV) spdlog::error("{}", Status::FromErrno(errno, "/dev/fuse").message());
-    fuse_session_exit(session_.get());
-    is_disconnected_ = true;
-    state_changed_.NotifyAll();
-    return false;
+    return HandleReadError(errno);
   }
   files_.withdrawn_writes().RecordMessage(message->opcode, message->request_id);
   if (message->opcode == FUSE_INIT) {
-    init_status_ = CheckKernelFeatures(message->bytes);
-    if (init_status_->ok()) ProcessFuseInit(session_.get(), message->bytes);
-    state_changed_.NotifyAll();
+    ProcessInit(message->bytes);
     return true;
   }
   if (message->opcode == FUSE_WRITE && write_intake_.IsFull() && write_spill_.IsAvailable()) {
@@ -183,9 +148,7 @@ void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
   }
   if (!SnapshotNodeTable::IsSnapshotNode(message.node))
     names_.RecordRequest({message.opcode, message.thread_id, message.node});
-  dispatcher_.SetExtras(std::move(message.extras));
-  const fuse_buf buffer{.size = message.bytes.size(), .mem = message.bytes.data()};
-  fuse_session_process_buf(session_.get(), &buffer);
+  ProcessWithLibfuse(std::move(message));
 }
 
 }  // namespace hivefs

@@ -152,7 +152,7 @@ Task<Status> HandleSyncDirectory(FuseRequest& request, int /*data_only*/, FuseFi
 }
 
 void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-  FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
+  FuseContext& context = GetLiveContext(FuseDispatcher::FromRequest(request));
   const KernelNodeId id{node};
   const bool is_last = context.filesystem.GetKernelInodeTable().RemoveLookups(id, lookup_count);
   context.files.Forget(id, is_last);

@@ -1,6 +1,7 @@
 #include "metadata/metadata_shard.h"
 
 #include "metadata/leader/leader.h"
+#include "metadata/leader/snapshot_read_service.h"
 #include "metadata/state/row_normalization.h"
 
 namespace hivefs {
@@ -82,14 +83,19 @@ class MetadataShard final : public StateMachine {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
-    HIVEFS_CO_TRY(context_.replica.CheckLeader());
-    HIVEFS_CHECK(leader_ != nullptr);
-    co_return co_await leader_->Handle(caller, std::move(request));
+    if constexpr (Request::kMethod.is_any_replica) {
+      co_return co_await snapshot_reads_.Handle(std::move(request));
+    } else {
+      HIVEFS_CO_TRY(context_.replica.CheckLeader());
+      HIVEFS_CHECK(leader_ != nullptr);
+      co_return co_await leader_->Handle(caller, std::move(request));
+    }
   }
 
   ShardState state_;
   const ShardContext context_;
   SealedRun sealed_run_{context_};
+  SnapshotReadService snapshot_reads_{context_};
   std::unique_ptr<Leader> leader_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };

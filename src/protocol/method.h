@@ -36,6 +36,8 @@ struct Method {
   FeatureLevel min_level = kLevel0;
   // Calls that one loop starts together are sent and answered together: rpc/request_group.h.
   bool is_grouped = false;
+  // Followers answer too, so ShardRouter first asks a random replica.
+  bool is_any_replica = false;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

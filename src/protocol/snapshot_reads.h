@@ -1,7 +1,8 @@
 #pragma once
 
 // Reads of a snapshot, from hosts to metadata shards. A reply never changes, so it needs no lease
-// and no recall. A shard that does not retain the snapshot answers kNotFound.
+// and no recall, and any verified replica that retains the snapshot answers. A leader that does not
+// retain it answers kNotFound.
 //
 // The inodes of these replies have no owner and no unfinished append.
 
@@ -10,9 +11,12 @@
 
 namespace hivefs {
 
+constexpr Method MakeSnapshotReadMethod(std::string_view name) {
+  return {.name = name, .allowed_roles = kAllRoles, .min_level = kLevel1, .is_any_replica = true};
+}
+
 struct GetSnapshotInodeRequest {
-  static constexpr Method kMethod{
-      .name = "metadata.GetSnapshotInode", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  static constexpr Method kMethod = MakeSnapshotReadMethod("metadata.GetSnapshotInode");
   using Reply = Inode;
 
   SnapshotId snapshot;
@@ -21,8 +25,7 @@ struct GetSnapshotInodeRequest {
 
 // Returns nullopt if the name is absent.
 struct SnapshotLookupRequest {
-  static constexpr Method kMethod{
-      .name = "metadata.SnapshotLookup", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  static constexpr Method kMethod = MakeSnapshotReadMethod("metadata.SnapshotLookup");
   using Reply = std::optional<DirectoryEntry>;
 
   SnapshotId snapshot;
@@ -36,8 +39,7 @@ struct ReadSnapshotDirectoryReply {
 };
 
 struct ReadSnapshotDirectoryRequest {
-  static constexpr Method kMethod{
-      .name = "metadata.ReadSnapshotDirectory", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  static constexpr Method kMethod = MakeSnapshotReadMethod("metadata.ReadSnapshotDirectory");
   using Reply = ReadSnapshotDirectoryReply;
 
   SnapshotId snapshot;
@@ -47,8 +49,7 @@ struct ReadSnapshotDirectoryRequest {
 };
 
 struct GetSnapshotExtentsRequest {
-  static constexpr Method kMethod{
-      .name = "metadata.GetSnapshotExtents", .allowed_roles = kAllRoles, .min_level = kLevel1};
+  static constexpr Method kMethod = MakeSnapshotReadMethod("metadata.GetSnapshotExtents");
   using Reply = GetExtentsReply;
 
   SnapshotId snapshot;

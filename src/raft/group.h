@@ -35,6 +35,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   uint64_t GetLastIndex() const override { return core_.log().GetLastIndex(); }
   uint64_t GetDataLossCount() const override { return core_.term() / kRaftTermsPerDataLoss; }
   bool IsLeader() const override { return is_leading_; }
+  bool IsVerified() const override { return stores_.applied().unverified_index == 0; }
   Status CheckLeader() const override;
   NodeId FindLaggingFollower() const override { return core_.FindLaggingFollower(); }
   Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;

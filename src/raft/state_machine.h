@@ -67,6 +67,8 @@ class Replica {
   virtual uint64_t GetDataLossCount() const = 0;
   // True between StartLeading and StopLeading.
   virtual bool IsLeader() const = 0;
+  // False while the store derives from a snapshot that no second replica has confirmed.
+  virtual bool IsVerified() const = 0;
   // Success on the leader, or else kNotLeader with the leader's NodeId. An elected leader names
   // itself until it has applied the first entry of its term.
   virtual Status CheckLeader() const = 0;

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "async/notifier.h"
 #include "async/wait.h"
 #include "base/mutex.h"
+#include "protocol/chunk_layout.h"
 #include "rpc/shard_map_cache.h"
 
 namespace hivefs {
@@ -12,6 +14,10 @@ namespace {
 
 // For this long after a failed call, a node is tried only if another node names it as the leader.
 constexpr Duration kFailureRetention = 2s;
+// Any replica will do for some calls, so they avoid a failed node for longer.
+constexpr Duration kReplicaFailureRetention = 20s;
+// Such a call then asks a second replica too.
+constexpr Duration kReplicaHedgeDelay = 150ms;
 constexpr int kImmediateRetryCount = 2;
 constexpr Duration kSlowNodePollInterval = 250ms;
 constexpr Duration kSlowNodeTimeout = 500ms;  // Enough for the transfer of a leadership.
@@ -60,7 +66,9 @@ class CachingShardRouter final : public ShardRouter {
                                InterruptFlag interrupt) override {
     Status last_error(ErrorCode::kTimeout, "no reply");
     Task<Result<Buffer>> call =
-        CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt));
+        method.is_any_replica
+            ? CallAnyReplica(shard, method, std::move(request), &last_error)
+            : CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt));
     if (deadline == kNoDeadline) co_return co_await call;
     if (auto reply = co_await AwaitUntil(deadline, std::move(call))) co_return *std::move(reply);
     co_return MakeError(ErrorCode::kTimeout, "{} on shard {} timed out: {}", method.name, shard,
@@ -98,7 +106,8 @@ class CachingShardRouter final : public ShardRouter {
             method.retries_on_slow_node
                 ? AbandonOnSlowNode(std::move(call), shard, target->node, slow_node_timeout)
                 : std::move(call));
-        if (reply.ok() && failure_count > 0) RecordFoundLeader(shard, target->node);
+        if (reply.ok() && failure_count > 0 && !method.is_any_replica)
+          RecordFoundLeader(shard, target->node);
         if (reply.ok()) co_return reply;
         // One node may have an expired credential, a wrong clock or another version. Its refusal is
         // final when it is selected again: as the named leader, or because all replicas failed.
@@ -124,6 +133,60 @@ class CachingShardRouter final : public ShardRouter {
       map_cache_.RequestRefresh();
       co_await SleepFor(ComputeRetryDelay(GetTime() - first_failure_time));
     }
+  }
+
+  // Asks random replicas, and a further one whenever the last has failed or is late. A replica that
+  // cannot answer leaves the call to CallLeader, as does the lack of other replicas.
+  Task<Result<Buffer>> CallAnyReplica(ShardId shard, Method method, BufferList request,
+                                      Status* last_error) {
+    std::optional<Result<Buffer>> outcome;
+    bool needs_leader = false;
+    Notifier call_ended;
+    TaskScope calls;
+    const auto call_replica = [&](Target target) -> Task<> {
+      Result<Buffer> reply = co_await endpoint_.CallRaw(target.address, shard, method, request);
+      if (!IsRetryableCallError(reply.status()) && !IsConnectionRefusal(reply.status())) {
+        outcome = std::move(reply);
+      } else if (reply.status().code() == ErrorCode::kNotLeader) {
+        needs_leader = true;
+      }
+      call_ended.NotifyAll();
+    };
+    for (const Target& target : ShuffleReplicas(shard)) {
+      const Future<> ended = call_ended.Wait();
+      calls.Spawn(call_replica(target));
+      co_await AwaitFor(kReplicaHedgeDelay, ended);
+      if (outcome || needs_leader) break;
+      const MutexLock lock(mutex_);
+      avoided_replicas_[target.node] = GetTime() + kReplicaFailureRetention;
+      if (calls.size() > 1) break;
+    }
+    if (!outcome) {
+      calls.Spawn([&]() -> Task<> {
+        outcome = co_await CallLeader(shard, method, request, last_error, nullptr);
+        call_ended.NotifyAll();
+      });
+    }
+    while (!outcome) co_await call_ended.Wait();
+    co_return *std::move(outcome);
+  }
+
+  // Returns the replicas of `shard` in a random order, with those that have failed recently last.
+  std::vector<Target> ShuffleReplicas(ShardId shard) {
+    const auto map = GetShardMap();
+    const ShardInfo* info = map->FindShard(shard);
+    if (info == nullptr) return {};
+    std::array<std::vector<Target>, 2> targets;  // The second are avoided.
+    const MutexLock lock(mutex_);
+    for (const NodeId id : info->nodes) {
+      const NodeInfo* node = map->FindNode(id);
+      if (node == nullptr || IsMarkedNode(*node)) continue;
+      std::vector<Target>& list = targets[GetTime() < avoided_replicas_[id] ? 1 : 0];
+      list.push_back({id, node->address});
+      std::swap(list.back(), list[GenerateRandom() % list.size()]);
+    }
+    std::ranges::move(targets[1], std::back_inserter(targets[0]));
+    return std::move(targets[0]);
   }
 
   // Fails once `node` has been marked as slow for `timeout`, which then doubles, because the node
@@ -237,6 +300,7 @@ class CachingShardRouter final : public ShardRouter {
   TimePoint last_retry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   absl::flat_hash_map<ShardId, Route> routes_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<NodeId, TimePoint> failure_times_ ABSL_GUARDED_BY(mutex_);
+  std::map<NodeId, TimePoint> avoided_replicas_ ABSL_GUARDED_BY(mutex_);  // Until that time.
   ShardMapCache map_cache_;
 };
 

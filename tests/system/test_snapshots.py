@@ -13,6 +13,7 @@ import pytest
 
 from harness.commands import run_command, wait_until
 from harness.files import KIB, MIB, assert_trees_equal, generate_bytes, write_file
+from harness.snapshot_mounts import make_tree
 
 
 def list_snapshots(cluster):
@@ -27,24 +28,6 @@ def get_error(cluster, *arguments):
     result = cluster.run_admin("snapshot", *arguments, check=False)
     assert result.returncode != 0, result.stdout
     return result.stderr
-
-
-def make_tree(root):
-    (root / "a/b").mkdir(parents=True)
-    (root / "empty").mkdir()
-    (root / "many").mkdir()
-    for index in range(300):
-        (root / "many" / f"file-{index}").write_text(str(index))
-    write_file(root / "a/large", generate_bytes(9 * MIB + 17, seed=1))
-    write_file(root / "a/b" / os.fsdecode(b"odd \xff\n"), b"odd")
-    with open(root / "a/sparse", "wb") as file:
-        file.seek(3 * MIB)
-        file.write(generate_bytes(100 * KIB, seed=2))
-        file.truncate(5 * MIB)
-    os.link(root / "a/large", root / "a/b/link")
-    os.symlink("../large", root / "a/b/symlink")
-    os.setxattr(root / "a/large", "user.origin", b"test")
-    os.chmod(root / "a/sparse", 0o640)
 
 
 def test_removed_tree_is_restored_without_copying_data(cluster, mounts, tmp_path):

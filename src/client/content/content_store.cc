@@ -25,7 +25,7 @@ ContentStore::~ContentStore() = default;
 std::unique_ptr<FileContent> ContentStore::OpenContent(const Inode& inode) {
   auto view = std::make_shared<FileView>(inode, *extent_budget_);
   auto reader =
-      std::make_unique<FileReader>(router_, pipeline_.journal(), *chunk_cache_, readers_, *view);
+      std::make_unique<FileReader>(router_, &pipeline_.journal(), *chunk_cache_, readers_, *view);
   const auto make_writer = [this, view](uint64_t generation) {
     return std::make_unique<FileWriter>(pipeline_.journal(), pipeline_.session(), writers_,
                                         WriteChunker(environment_, view->GetInode(), chunking_),
@@ -37,8 +37,8 @@ std::unique_ptr<FileContent> ContentStore::OpenContent(const Inode& inode) {
 std::unique_ptr<FileContent> ContentStore::OpenSnapshotContent(SnapshotId snapshot,
                                                                const Inode& inode) {
   auto view = std::make_shared<FileView>(inode, *extent_budget_);
-  auto reader = std::make_unique<FileReader>(router_, pipeline_.journal(), *chunk_cache_, readers_,
-                                             *view, snapshot);
+  auto reader =
+      std::make_unique<FileReader>(router_, nullptr, *chunk_cache_, readers_, *view, snapshot);
   return std::make_unique<FileContent>(pipeline_, view, std::move(reader), nullptr);
 }
 

@@ -28,6 +28,10 @@ class ContentStore {
   // Starts to download the chunks of `extents`, unless many downloads are running.
   void PrefetchExtents(const std::vector<Extent>& extents);
 
+  // What the readers of snapshots share with those of live files.
+  HostChunkCache& chunk_cache() { return *chunk_cache_; }
+  ReaderRegistry& readers() { return readers_; }
+
   // FileContent::Flush for all files. Call it before RecordPipeline::WaitUntilAllCommitted.
   Task<Status> FlushAll();
   // Sets written_bytes, read_bytes and downloaded_bytes.

@@ -188,7 +188,7 @@ Task<Result<BufferList>> FileReader::ReadParts(std::vector<FilePart> parts,
 
 // After an error, as when the record has committed meanwhile, the part is read from the hive.
 Task<> FileReader::ReadJournaledPart(FilePart& part, JournalChunkLocation location) {
-  const Result<Buffer> chunk = co_await journal_.ReadChunk(location);
+  const Result<Buffer> chunk = co_await journal_->ReadChunk(location);
   if (!chunk.ok()) co_return;
   part = {part.begin, part.end, Kind::kBytes,
           chunk->Slice(part.extent.chunk_offset, part.extent.length)};

@@ -11,7 +11,7 @@ namespace hivefs {
 // Reads one file through its FileView, and reads ahead of sequential readers.
 class FileReader {
  public:
-  FileReader(ShardRouter& router, Journal& journal, HostChunkCache& chunk_cache,
+  FileReader(ShardRouter& router, Journal* journal, HostChunkCache& chunk_cache,
              ReaderRegistry& registry, FileView& view, SnapshotId snapshot = {})
       : router_(router),
         journal_(journal),
@@ -46,7 +46,7 @@ class FileReader {
   Task<> PrefetchRange(uint64_t begin, uint64_t end);
 
   ShardRouter& router_;
-  Journal& journal_;
+  Journal* const journal_;  // nullptr for a file that has no uncommitted chunk.
   HostChunkCache& chunk_cache_;
   ReaderRegistry& registry_;
   FileView& view_;

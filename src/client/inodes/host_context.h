@@ -19,6 +19,7 @@ namespace hivefs {
 inline constexpr uint64_t kPipelineMemoryDivisor = 2;
 inline constexpr uint64_t kContentMemoryDivisor = 3;
 inline constexpr uint64_t kInodeMemoryDivisor = 6;
+inline constexpr uint64_t kSnapshotMemoryDivisor = 12;  // Only used below `.snapshots`.
 
 // The connections and caches that all parts of a host share.
 struct HostContext {

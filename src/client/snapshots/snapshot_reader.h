@@ -1,22 +1,18 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "client/content/file_content.h"
+#include "client/content/file_reader.h"
+#include "client/snapshots/snapshot_prefetcher.h"
 #include "protocol/snapshot_catalog.h"
-#include "protocol/snapshot_reads.h"
-#include "rpc/shard_router.h"
 
 namespace hivefs {
 
-// Reads snapshots for one host. What it reads never changes, so it uses no lease, no ownership and
-// no cache of the live filesystem. It belongs to the main loop.
+// Reads snapshots for one host. What it reads never changes, so it uses no journal, no lease and no
+// open file. It belongs to the main loop.
 //
 // After the removal of a snapshot, a read that needs the hive fails with ESTALE.
 class SnapshotReader {
  public:
-  using ContentFactory = std::function<std::unique_ptr<FileContent>(SnapshotId, const Inode&)>;
-  using InodePointer = std::shared_ptr<const Inode>;
+  using InodePointer = SnapshotCache::InodePointer;
 
   // The names are valid until `expiry`.
   struct NameList {
@@ -24,54 +20,49 @@ class SnapshotReader {
     TimePoint expiry;
   };
 
-  SnapshotReader(ShardRouter& router, ContentFactory open_content)
-      : router_(router), open_content_(std::move(open_content)) {}
+  // `cache_bytes` bounds the cached inodes, directory pages and file maps.
+  SnapshotReader(ShardRouter& router, HostChunkCache& chunks, ReaderRegistry& registry,
+                 uint64_t cache_bytes);
 
   // False until the pool's levels permit snapshots.
   bool IsSupported() const { return CheckSnapshotLevels(*router_.GetShardMap()).ok(); }
   Task<Result<NameList>> ListSnapshots(ProjectId project);
 
-  Task<Result<InodePointer>> GetInode(SnapshotId snapshot, InodeId inode);
+  Task<Result<InodePointer>> GetInode(SnapshotId snapshot, InodeId inode) {
+    return metadata_.GetInode({snapshot, inode});
+  }
   // Returns nullptr if the name is absent.
   Task<Result<InodePointer>> Lookup(SnapshotId snapshot, InodeId directory, std::string name);
   // Lists up to `max_count` entries after `cookie`, without the dot names. An empty result is the
   // end.
-  Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(SnapshotId snapshot, InodeId directory,
-                                                          uint64_t cookie, size_t max_count);
-  // `inode` is a regular file.
-  Task<Result<std::shared_ptr<FileContent>>> OpenContent(SnapshotId snapshot, InodeId inode);
+  Task<Result<std::vector<SnapshotEntry>>> ReadDirectory(SnapshotId snapshot, InodeId directory,
+                                                         uint64_t cookie, size_t max_count);
+  // As in FileContent. `inode` is a regular file.
+  Task<Result<BufferList>> Read(SnapshotId snapshot, InodeId inode, uint64_t offset, size_t length);
+  Task<Result<uint64_t>> Seek(SnapshotId snapshot, InodeId inode, uint64_t offset, int whence);
 
  private:
-  // Keeps the entries that were used last, in two generations.
-  template <typename Key, typename Value>
-  class RecentCache {
-   public:
-    std::optional<Value> Find(const Key& key) {
-      if (const auto found = current_.find(key); found != current_.end()) return found->second;
-      auto old = previous_.extract(key);
-      if (!old) return std::nullopt;
-      Insert(key, old.mapped());
-      return std::move(old.mapped());
-    }
-    void Insert(Key key, Value value) {
-      if (current_.size() >= kMaxGenerationCount) previous_ = std::exchange(current_, {});
-      current_.insert_or_assign(std::move(key), std::move(value));
-    }
+  // The cached file map and the readahead of a file.
+  struct OpenFile {
+    OpenFile(SnapshotReader& owner, SnapshotId snapshot, const Inode& inode)
+        : view(inode, owner.extent_budget_),
+          reader(owner.router_, nullptr, owner.chunks_, owner.registry_, view, snapshot) {}
 
-   private:
-    static constexpr size_t kMaxGenerationCount = 8192;
-
-    absl::flat_hash_map<Key, Value> current_;
-    absl::flat_hash_map<Key, Value> previous_;
+    FileView view;
+    FileReader reader;
   };
 
-  InodePointer CacheInode(SnapshotId snapshot, Inode inode);
+  Result<std::shared_ptr<OpenFile>> GetFile(SnapshotId snapshot, const Inode& inode);
+  Task<> CloseIdleFiles();
 
   ShardRouter& router_;
-  const ContentFactory open_content_;
-  RecentCache<std::pair<SnapshotId, InodeId>, InodePointer> inodes_;
-  RecentCache<std::tuple<SnapshotId, InodeId, std::string>, InodeId> entries_;
-  RecentCache<std::pair<SnapshotId, InodeId>, uint64_t> last_cookies_;  // Of each directory.
+  HostChunkCache& chunks_;
+  ReaderRegistry& registry_;
+  SnapshotMetadata metadata_;
+  SnapshotPrefetcher prefetcher_{metadata_, chunks_};
+  ExtentBudget extent_budget_;
+  RecentInodeMap<OpenFile> files_;
+  TaskScope tasks_;
 };
 
 }  // namespace hivefs

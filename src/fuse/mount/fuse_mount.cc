@@ -35,27 +35,26 @@ bool IsConnected(int descriptor) {
 
 }  // namespace
 
-FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
+FuseMount::FuseMount(FuseMountOptions options, SessionFactory make_session)
     : options_(std::move(options)),
-      filesystem_(filesystem),
       device_(options_.allows_polling),
-      session_(environment, filesystem, device_, options_) {}
+      session_(make_session(device_)) {}
 
 Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
-  if (options_.position_advance != PositionAdvance::kIfSynchronous) {
-    spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
-  }
   descriptor_ = HIVEFS_CO_TRY(CreateKernelMount());
   own_device_ = FindDevice(options_.mount_point);
   if (own_device_) watchdog.SetConnection(*own_device_);
-  const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
-                                                         options_.kernel_options.GetSyncMode());
-  filesystem_.SetSyncModeSource([monitor] { return monitor->GetMode(); });
   Status status = device_.Attach(options_.mount_point, descriptor_.get());
-  if (status.ok()) status = co_await session_.Start();
+  if (status.ok()) status = co_await session_->Start();
   if (status.ok() && own_device_) RaiseReadahead(*own_device_);
   if (!status.ok()) co_await EndConnection();
   co_return status;
+}
+
+std::function<SyncMode()> FuseMount::MonitorSyncMode() const {
+  const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
+                                                         options_.kernel_options.GetSyncMode());
+  return [monitor] { return monitor->GetMode(); };
 }
 
 Result<FileDescriptor> FuseMount::CreateKernelMount() {
@@ -77,10 +76,10 @@ Task<> FuseMount::Unmount() {
 }
 
 Task<> FuseMount::EndConnection() {
-  session_.RefuseRequests();
+  session_->RefuseRequests();
   // An invalidation may wait for a request that has not been read yet, so reading continues.
-  while (!session_.IsIdle() || !device_.IsIdle()) co_await SleepFor(1ms);
-  session_.StopReading();
+  while (!session_->IsIdle() || !device_.IsIdle()) co_await SleepFor(1ms);
+  session_->StopReading();
   device_.Detach();
   // The kernel reuses the device number of a connection that has ended.
   if (FindDevice(options_.mount_point) == own_device_ && IsConnected(descriptor_.get())) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "fuse/fuse_session.h"
@@ -16,16 +18,19 @@ struct FuseMountOptions : FuseSessionOptions {
   std::optional<dev_t> dead_device;  // See MountPoint.
 };
 
-// Mounts a FuseSession on /dev/fuse.
+// Mounts a KernelSession on /dev/fuse.
 class FuseMount {
  public:
-  // `filesystem` is destroyed right after this object, which cancels its remaining operations.
-  FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options);
+  using SessionFactory = absl::FunctionRef<std::unique_ptr<KernelSession>(FuseDevice& device)>;
+
+  FuseMount(FuseMountOptions options, SessionFactory make_session);
 
   // Returns once the kernel can send requests.
   Task<Status> Mount(const ExitWatchdog& watchdog);
+  // Follows Mount. Returns a function that reports the current mode, which a remount can change.
+  std::function<SyncMode()> MonitorSyncMode() const;
   // Completes when another process unmounts the filesystem or aborts the connection.
-  Task<> WaitUntilDisconnected() { return session_.WaitUntilDisconnected(); }
+  Task<> WaitUntilDisconnected() { return session_->WaitUntilDisconnected(); }
   // Fails the unanswered requests and detaches the mount. Required after a successful Mount.
   Task<> Unmount();
 
@@ -36,10 +41,9 @@ class FuseMount {
   Task<> EndConnection();
 
   const FuseMountOptions options_;
-  Filesystem& filesystem_;
   FileDescriptor descriptor_;
   LinuxFuseDevice device_;
-  FuseSession session_;
+  const std::unique_ptr<KernelSession> session_;
   std::optional<dev_t> own_device_;
   std::optional<dev_t> covered_device_;  // Of a dead mount beneath this one.
 };

@@ -96,7 +96,7 @@ Result<Reply> CallMount(const std::string& path, const std::string& name,
 }
 
 template <typename Reply>
-void SendControlReply(FuseRequest& request, const Reply& reply) {
+void SendControlReply(KernelRequest& request, const Reply& reply) {
   const std::string bytes = EncodeToString(reply);
   request.SendReply(fuse_reply_buf, bytes.data(), bytes.size());
 }
@@ -165,11 +165,21 @@ bool IsMountControlName(std::string_view xattr_name) {
          xattr_name.starts_with(kDrainPrefix);
 }
 
-Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, size_t capacity) {
-  if (capacity < kMaxReplyBytes) co_return Status::FromErrno(ERANGE);
+Status HandleReadOnlyControl(KernelRequest& request, const HostStatus& status,
+                             std::string_view xattr_name, size_t capacity) {
+  if (capacity < kMaxReplyBytes) return Status::FromErrno(ERANGE);
   if (xattr_name == kStatusName) {
-    SendControlReply(request, request.filesystem().GetHostStatus());
-    co_return Status();
+    SendControlReply(request, status);
+  } else {
+    SendControlReply(request, DrainReply{});
+  }
+  return {};
+}
+
+Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, size_t capacity) {
+  if (capacity < kMaxReplyBytes || xattr_name == kStatusName) {
+    co_return HandleReadOnlyControl(request, request.filesystem().GetHostStatus(), xattr_name,
+                                    capacity);
   }
   if (xattr_name == kAcknowledgeName || xattr_name == kExportName) {
     SendControlReply(request, DrainReply{RunPrivilegedCommand(request, xattr_name)});

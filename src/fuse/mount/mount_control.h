@@ -13,6 +13,7 @@
 namespace hivefs {
 
 class FuseRequest;
+class KernelRequest;
 
 // Blocking calls from another process. `path` is the mount point, or any path below it.
 Result<HostStatus> QueryMountStatus(const std::string& path);
@@ -28,5 +29,8 @@ std::string FormatBacklog(const HostStatus& status);
 
 bool IsMountControlName(std::string_view xattr_name);
 Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, size_t capacity);
+// For a mount that has no journal, and so nothing to drain.
+Status HandleReadOnlyControl(KernelRequest& request, const HostStatus& status,
+                             std::string_view xattr_name, size_t capacity);
 
 }  // namespace hivefs

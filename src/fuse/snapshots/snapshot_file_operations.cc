@@ -9,81 +9,64 @@
 namespace hivefs {
 namespace {
 
-Task<Status> HandleSnapshotOpen(FuseRequest& request, FuseFile file) {
+Task<Status> HandleSnapshotOpen(KernelRequest& request, FuseFile file) {
   if ((file.info.flags & O_ACCMODE) != O_RDONLY) co_return Status::FromErrno(EROFS);
-  SnapshotNodeTable::Node* node = request.context().snapshot_nodes.FindNode(request.node());
-  if (node == nullptr) co_return Status::FromErrno(ESTALE);
   fuse_file_info reply{};
   reply.keep_cache = 1;
   reply.noflush = 1;
-  if (request.SendReply(fuse_reply_open, &reply)) ++node->open_count;
+  request.SendReply(fuse_reply_open, &reply);
   co_return Status();
 }
 
-Task<Status> HandleSnapshotRelease(FuseRequest& request, FuseFile /*file*/) {
-  SnapshotNodeTable::Node* node = request.context().snapshot_nodes.FindNode(request.node());
-  if (node == nullptr || node->open_count == 0) co_return Status();
-  if (--node->open_count == 0) node->content.reset();
-  co_return Status();
-}
-
-Task<Status> HandleSnapshotRead(FuseRequest& request, size_t size, uint64_t offset,
+Task<Status> HandleSnapshotRead(KernelRequest& request, size_t size, uint64_t offset,
                                 FuseFile /*file*/) {
-  const auto content = HIVEFS_CO_TRY(co_await GetSnapshotContent(request));
-  BufferList data = HIVEFS_CO_TRY(co_await content->Read(offset, size));
+  const SnapshotInode file = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  BufferList data = HIVEFS_CO_TRY(
+      co_await request.session().snapshots.Read(file.snapshot, file.inode, offset, size));
   co_await request.ReplyData(std::move(data));
   co_return Status();
 }
 
-Task<Status> HandleSnapshotSeek(FuseRequest& request, uint64_t offset, int whence,
+Task<Status> HandleSnapshotSeek(KernelRequest& request, uint64_t offset, int whence,
                                 FuseFile /*file*/) {
-  const auto content = HIVEFS_CO_TRY(co_await GetSnapshotContent(request));
+  const SnapshotInode file = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  SnapshotReader& reader = request.session().snapshots;
+  const auto inode = HIVEFS_CO_TRY(co_await reader.GetInode(file.snapshot, file.inode));
   const uint64_t result = HIVEFS_CO_TRY(co_await SeekToBlock(
-      std::bind_front(&FileContent::Seek, content), offset, whence, content->GetSize()));
+      std::bind_front(&SnapshotReader::Seek, &reader, file.snapshot, file.inode), offset, whence,
+      inode->attributes.size));
   request.SendReply(fuse_reply_lseek, static_cast<off_t>(result));
   co_return Status();
 }
 
-Task<Status> ReplySuccess(FuseRequest& /*request*/) { co_return Status(); }
+Task<Status> ReplySuccess(KernelRequest& /*request*/) { co_return Status(); }
 
 template <typename... Arguments>
 void DispatchSuccess(fuse_req_t request, fuse_ino_t node, Arguments... /*arguments*/) {
-  DispatchRequest<ReplySuccess>(request, node);
+  DispatchSnapshotRequest<ReplySuccess>(request, node);
 }
 
 // No exclusive lock is granted, so no shared one has a conflict.
-Task<Status> HandleSnapshotLockTest(FuseRequest& request) {
+Task<Status> HandleSnapshotLockTest(KernelRequest& request) {
   const struct flock reply{.l_type = F_UNLCK};
   request.SendReply(fuse_reply_lock, &reply);
   co_return Status();
 }
 
-Task<Status> HandleSnapshotFlock(FuseRequest& /*request*/, FuseFile /*file*/, int operation) {
+Task<Status> HandleSnapshotFlock(KernelRequest& /*request*/, FuseFile /*file*/, int operation) {
   co_return (operation & LOCK_EX) != 0 ? Status::FromErrno(EROFS) : Status();
 }
 
 }  // namespace
 
-Task<Result<std::shared_ptr<FileContent>>> GetSnapshotContent(FuseRequest& request) {
-  SnapshotNodeTable& nodes = request.context().snapshot_nodes;
-  const SnapshotInode file = HIVEFS_CO_TRY(GetSnapshotInode(request));
-  if (auto content = nodes.FindNode(request.node())->content) co_return content;
-  auto content = HIVEFS_CO_TRY(
-      co_await request.filesystem().GetSnapshotReader().OpenContent(file.snapshot, file.inode));
-  SnapshotNodeTable::Node* node = nodes.FindNode(request.node());
-  if (node == nullptr || node->open_count == 0) co_return content;
-  if (!node->content) node->content = std::move(content);
-  co_return node->content;
-}
-
 void AddSnapshotFileOperations(fuse_lowlevel_ops& operations) {
-  operations.open = DispatchRequest<HandleSnapshotOpen>;
-  operations.release = DispatchRequest<HandleSnapshotRelease>;
-  operations.read = DispatchRequest<HandleSnapshotRead>;
-  operations.lseek = DispatchRequest<HandleSnapshotSeek>;
-  operations.flock = DispatchRequest<HandleSnapshotFlock>;
+  operations.open = DispatchSnapshotRequest<HandleSnapshotOpen>;
+  operations.release = DispatchSuccess;
+  operations.read = DispatchSnapshotRequest<HandleSnapshotRead>;
+  operations.lseek = DispatchSnapshotRequest<HandleSnapshotSeek>;
+  operations.flock = DispatchSnapshotRequest<HandleSnapshotFlock>;
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*, struct flock*) {
-    DispatchRequest<HandleSnapshotLockTest>(request, node);
+    DispatchSnapshotRequest<HandleSnapshotLockTest>(request, node);
   };
   // The kernel refuses an exclusive fcntl lock on a read-only descriptor.
   operations.setlk = DispatchSuccess;

@@ -23,13 +23,17 @@ uint64_t GetInodeNumber(const SnapshotInode& location) {
   return (uint64_t{location.index} << kIndexShift) | location.inode.value;
 }
 
+// Reads use the page cache, so a large st_blksize would only enlarge the buffers of stdio and
+// Python.
 struct stat MakeSnapshotStat(const SnapshotInode& location, const Inode& inode) {
-  return ConvertToStat({{GetInodeNumber(location)}, inode.attributes});
+  struct stat attributes = ConvertToStat({{GetInodeNumber(location)}, inode.attributes});
+  attributes.st_blksize = 4 * kKiB;
+  return attributes;
 }
 
 // A link count of 1 tells tree walkers that the number of subdirectories is unknown.
-struct stat MakeListStat(FuseRequest& request) {
-  const Timestamp now = request.context().environment.GetWallTime();
+struct stat MakeListStat(KernelRequest& request) {
+  const Timestamp now = request.session().environment.GetWallTime();
   return ConvertToStat({{kListInodeNumber},
                         {.mode = S_IFDIR | 0555,
                          .link_count = 1,
@@ -39,30 +43,29 @@ struct stat MakeListStat(FuseRequest& request) {
 }
 
 // Counts a lookup of `inode`, which is in the snapshot of `location`.
-fuse_entry_param GrantSnapshotEntry(FuseRequest& request, SnapshotInode location,
+fuse_entry_param GrantSnapshotEntry(KernelRequest& request, SnapshotInode location,
                                     const Inode& inode) {
   location.inode = inode.id;
-  return {.ino = request.context().snapshot_nodes.AddLookup(location).value,
+  return {.ino = request.session().snapshot_nodes.AddLookup(location).value,
           .attr = MakeSnapshotStat(location, inode),
           .attr_timeout = kImmutableTimeoutSeconds,
           .entry_timeout = kImmutableTimeoutSeconds};
 }
 
-void SendSnapshotEntry(FuseRequest& request, const fuse_entry_param& entry) {
+void SendSnapshotEntry(KernelRequest& request, const fuse_entry_param& entry) {
   if (!request.SendReply(fuse_reply_entry, &entry))
-    request.context().snapshot_nodes.RemoveLookups({entry.ino}, 1);
+    request.session().snapshot_nodes.RemoveLookups({entry.ino}, 1);
 }
 
-Task<Result<InodePointer>> ReadSnapshotInode(FuseRequest& request) {
+Task<Result<InodePointer>> ReadSnapshotInode(KernelRequest& request) {
   static const auto kListInode = std::make_shared<const Inode>();
   if (request.node() == kListNode) co_return kListInode;
   const SnapshotInode location = HIVEFS_CO_TRY(GetSnapshotInode(request));
-  co_return co_await request.filesystem().GetSnapshotReader().GetInode(location.snapshot,
-                                                                       location.inode);
+  co_return co_await request.session().snapshots.GetInode(location.snapshot, location.inode);
 }
 
-Task<Status> LookUpSnapshotRoot(FuseRequest& request, std::string name) {
-  SnapshotReader& reader = request.filesystem().GetSnapshotReader();
+Task<Status> LookUpSnapshotRoot(KernelRequest& request, std::string name) {
+  SnapshotReader& reader = request.session().snapshots;
   const auto [snapshots, expiry] = HIVEFS_CO_TRY(co_await reader.ListSnapshots(kRootProject));
   const auto found = std::ranges::find(snapshots, name, &NamedSnapshot::name);
   if (found == snapshots.end()) co_return Status::FromErrno(ENOENT);
@@ -73,10 +76,10 @@ Task<Status> LookUpSnapshotRoot(FuseRequest& request, std::string name) {
   co_return Status();
 }
 
-Task<Status> HandleSnapshotLookup(FuseRequest& request, std::string name) {
+Task<Status> HandleSnapshotLookup(KernelRequest& request, std::string name) {
   if (request.node() == kListNode) co_return co_await LookUpSnapshotRoot(request, std::move(name));
   const SnapshotInode directory = HIVEFS_CO_TRY(GetSnapshotInode(request));
-  const InodePointer inode = HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().Lookup(
+  const InodePointer inode = HIVEFS_CO_TRY(co_await request.session().snapshots.Lookup(
       directory.snapshot, directory.inode, std::move(name)));
   SendSnapshotEntry(request, inode ? GrantSnapshotEntry(request, directory, *inode)
                                    : fuse_entry_param{.entry_timeout = kImmutableTimeoutSeconds});
@@ -84,12 +87,12 @@ Task<Status> HandleSnapshotLookup(FuseRequest& request, std::string name) {
 }
 
 void ForgetSnapshotNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-  FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
+  SessionContext& context = FuseDispatcher::FromRequest(request).context();
   context.snapshot_nodes.RemoveLookups({node}, lookup_count);
   fuse_reply_none(request);
 }
 
-Task<Status> HandleSnapshotAttributes(FuseRequest& request, FuseFile /*file*/) {
+Task<Status> HandleSnapshotAttributes(KernelRequest& request, FuseFile /*file*/) {
   if (request.node() == kListNode) {
     const struct stat attributes = MakeListStat(request);
     request.SendReply(fuse_reply_attr, &attributes, kListTimeoutSeconds);
@@ -102,21 +105,13 @@ Task<Status> HandleSnapshotAttributes(FuseRequest& request, FuseFile /*file*/) {
   co_return Status();
 }
 
-Task<Status> HandleSnapshotSymlink(FuseRequest& request) {
+Task<Status> HandleSnapshotSymlink(KernelRequest& request) {
   const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
   request.SendReply(fuse_reply_readlink, inode->symlink_target.c_str());
   co_return Status();
 }
 
-Task<Status> HandleSnapshotXattr(FuseRequest& request, std::string name, size_t capacity) {
-  if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
-  const auto found = inode->xattrs.find(name);
-  if (found == inode->xattrs.end()) co_return Status::FromErrno(ENODATA);
-  co_return ReplyXattrBytes(request, found->second, capacity);
-}
-
-Task<Status> HandleSnapshotXattrList(FuseRequest& request, size_t capacity) {
+Task<Status> HandleSnapshotXattrList(KernelRequest& request, size_t capacity) {
   const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
   std::vector<std::string> names;
   for (const auto& [name, value] : inode->xattrs) names.push_back(name);
@@ -124,7 +119,7 @@ Task<Status> HandleSnapshotXattrList(FuseRequest& request, size_t capacity) {
 }
 
 // The entries of a listing have the inode numbers that the kernel shows.
-using Listing = std::vector<DirectoryEntry>;
+using Listing = std::vector<SnapshotEntry>;
 
 Listing ListDotNames(uint64_t cookie, uint64_t own_number, uint64_t parent_number) {
   Listing entries;
@@ -133,9 +128,9 @@ Listing ListDotNames(uint64_t cookie, uint64_t own_number, uint64_t parent_numbe
   return entries;
 }
 
-Task<Result<Listing>> ListSnapshotRoots(FuseRequest& request, uint64_t cookie) {
+Task<Result<Listing>> ListSnapshotRoots(KernelRequest& request, uint64_t cookie) {
   const auto names =
-      HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().ListSnapshots(kRootProject));
+      HIVEFS_CO_TRY(co_await request.session().snapshots.ListSnapshots(kRootProject));
   Listing entries = ListDotNames(cookie, kListInodeNumber, kRootInode.value);
   for (const auto& [name, id, index] : names.snapshots) {
     const uint64_t position = id.number.value + kDotDotCookie;
@@ -145,7 +140,7 @@ Task<Result<Listing>> ListSnapshotRoots(FuseRequest& request, uint64_t cookie) {
   co_return entries;
 }
 
-Task<Result<Listing>> ListSnapshotDirectory(FuseRequest& request, SnapshotInode directory,
+Task<Result<Listing>> ListSnapshotDirectory(KernelRequest& request, SnapshotInode directory,
                                             uint64_t cookie, size_t max_count) {
   const auto get_number = [&](InodeId inode) {
     return GetInodeNumber({directory.snapshot, directory.index, inode});
@@ -153,12 +148,14 @@ Task<Result<Listing>> ListSnapshotDirectory(FuseRequest& request, SnapshotInode 
   Listing entries;
   if (cookie < kDotDotCookie) {
     const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
-    entries = ListDotNames(cookie, get_number(inode->id),
-                           inode->id == kRootInode ? kListInodeNumber : get_number(inode->parent));
+    const bool is_mount_root = request.node() == SnapshotNodeTable::kRootNode;
+    uint64_t parent_number = get_number(is_mount_root ? inode->id : inode->parent);
+    if (!is_mount_root && inode->id == kRootInode) parent_number = kListInodeNumber;
+    entries = ListDotNames(cookie, get_number(inode->id), parent_number);
   }
-  Listing page = HIVEFS_CO_TRY(co_await request.filesystem().GetSnapshotReader().ReadDirectory(
+  Listing page = HIVEFS_CO_TRY(co_await request.session().snapshots.ReadDirectory(
       directory.snapshot, directory.inode, cookie, max_count));
-  for (DirectoryEntry& entry : page) {
+  for (SnapshotEntry& entry : page) {
     entry.inode.value = get_number(entry.inode);
     entries.push_back(std::move(entry));
   }
@@ -166,7 +163,7 @@ Task<Result<Listing>> ListSnapshotDirectory(FuseRequest& request, SnapshotInode 
 }
 
 template <bool kWithAttributes>
-Task<Status> HandleSnapshotListing(FuseRequest& request, size_t size, uint64_t cookie,
+Task<Status> HandleSnapshotListing(KernelRequest& request, size_t size, uint64_t cookie,
                                    FuseFile /*file*/) {
   SnapshotInode directory;
   Listing entries;
@@ -178,11 +175,11 @@ Task<Status> HandleSnapshotListing(FuseRequest& request, size_t size, uint64_t c
         request, directory, cookie, ListingReply::GetMaxEntryCount(size, kWithAttributes)));
   }
   ListingReply reply(size, kWithAttributes);
-  for (const DirectoryEntry& entry : entries) {
+  for (const SnapshotEntry& entry : entries) {
     if (request.IsAnswered() || !reply.HasSpace(entry.name)) break;
     reply.AddEntry(entry.name, entry.cookie,
-                   kWithAttributes && entry.view
-                       ? GrantSnapshotEntry(request, directory, entry.view->inode)
+                   kWithAttributes && entry.state
+                       ? GrantSnapshotEntry(request, directory, *entry.state)
                        : ListingReply::MakeBareEntry(entry.inode, entry.type));
   }
   request.SendReply(fuse_reply_buf, reply.data(), reply.size());
@@ -191,7 +188,7 @@ Task<Status> HandleSnapshotListing(FuseRequest& request, size_t size, uint64_t c
 
 }  // namespace
 
-void ReplySnapshotListEntry(FuseRequest& request) {
+void ReplySnapshotListEntry(KernelRequest& request) {
   const fuse_entry_param entry{.ino = kListNode.value,
                                .attr = MakeListStat(request),
                                .attr_timeout = kListTimeoutSeconds,
@@ -199,21 +196,29 @@ void ReplySnapshotListEntry(FuseRequest& request) {
   request.SendReply(fuse_reply_entry, &entry);
 }
 
-Result<SnapshotInode> GetSnapshotInode(FuseRequest& request) {
-  if (const auto* node = request.context().snapshot_nodes.FindNode(request.node()))
+Result<SnapshotInode> GetSnapshotInode(KernelRequest& request) {
+  if (const auto* node = request.session().snapshot_nodes.FindNode(request.node()))
     return node->location;
   return Status::FromErrno(request.node() == kListNode ? EISDIR : ESTALE);
 }
 
+Task<Status> HandleSnapshotXattr(KernelRequest& request, std::string name, size_t capacity) {
+  if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
+  const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
+  const auto found = inode->xattrs.find(name);
+  if (found == inode->xattrs.end()) co_return Status::FromErrno(ENODATA);
+  co_return ReplyXattrBytes(request, found->second, capacity);
+}
+
 void AddSnapshotNameOperations(fuse_lowlevel_ops& operations) {
-  operations.lookup = DispatchRequest<HandleSnapshotLookup>;
+  operations.lookup = DispatchSnapshotRequest<HandleSnapshotLookup>;
   operations.forget = ForgetSnapshotNode;
-  operations.getattr = DispatchRequest<HandleSnapshotAttributes>;
-  operations.readlink = DispatchRequest<HandleSnapshotSymlink>;
-  operations.getxattr = DispatchRequest<HandleSnapshotXattr>;
-  operations.listxattr = DispatchRequest<HandleSnapshotXattrList>;
-  operations.readdir = DispatchRequest<HandleSnapshotListing<false>>;
-  operations.readdirplus = DispatchRequest<HandleSnapshotListing<true>>;
+  operations.getattr = DispatchSnapshotRequest<HandleSnapshotAttributes>;
+  operations.readlink = DispatchSnapshotRequest<HandleSnapshotSymlink>;
+  operations.getxattr = DispatchSnapshotRequest<HandleSnapshotXattr>;
+  operations.listxattr = DispatchSnapshotRequest<HandleSnapshotXattrList>;
+  operations.readdir = DispatchSnapshotRequest<HandleSnapshotListing<false>>;
+  operations.readdirplus = DispatchSnapshotRequest<HandleSnapshotListing<true>>;
   operations.setattr = DispatchSnapshotChange;
   operations.setxattr = DispatchSnapshotChange;
   operations.removexattr = DispatchSnapshotChange;

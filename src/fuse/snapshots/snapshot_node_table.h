@@ -2,19 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <memory>
-
 #include "client/kernel/kernel_inode_table.h"
 #include "protocol/snapshot_id.h"
 
 namespace hivefs {
 
-class FileContent;
-
 // One inode of one snapshot.
 struct SnapshotInode {
   SnapshotId snapshot;
-  uint32_t index = 0;  // See SnapshotInfo.
+  uint32_t index = 0;  // See SnapshotInfo. It is 0 in a mount of one snapshot.
   InodeId inode;
 };
 
@@ -25,11 +21,11 @@ class SnapshotNodeTable {
   // The directory that lists the snapshots. It has no entry in this table.
   static constexpr KernelNodeId kListNode{uint64_t{3} << 62};
 
+  static constexpr KernelNodeId kRootNode{1};
+
   struct Node {
     SnapshotInode location;
     uint64_t lookup_count = 0;
-    uint64_t open_count = 0;
-    std::shared_ptr<FileContent> content;  // From the first read to the last release.
   };
 
   static bool IsSnapshotNode(KernelNodeId node) { return node >= kListNode; }
@@ -39,6 +35,9 @@ class SnapshotNodeTable {
     const auto found = nodes_.find(node);
     return found != nodes_.end() ? &found->second : nullptr;
   }
+
+  // For a mount of one snapshot. The kernel never looks its root up.
+  void SetRoot(const SnapshotInode& location) { nodes_[kRootNode] = {location, UINT64_MAX}; }
 
   KernelNodeId AddLookup(const SnapshotInode& location) {
     KernelNodeId& node = node_ids_[{location.snapshot, location.inode}];

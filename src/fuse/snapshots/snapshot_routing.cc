@@ -36,7 +36,7 @@ void SetRoutes(fuse_lowlevel_ops& operations) {
 
 // True if the kernel's entry for `name` belongs to this module.
 bool IsSnapshotEntry(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
+  FuseContext& context = GetLiveContext(FuseDispatcher::FromRequest(request));
   return IsSnapshotNode(parent) ||
          (parent == FUSE_ROOT_ID && name == kListName && context.snapshot_nodes.shows_list);
 }
@@ -54,7 +54,10 @@ Task<Status> HandleListLookup(FuseRequest& request) {
 // The destination gets references to the snapshot's chunks.
 Task<Status> HandleRestoringCopy(FuseRequest& request, KernelNodeId destination, CopyRange copy) {
   request.UseHandle(copy.destination);
-  copy.snapshot_source = HIVEFS_CO_TRY(co_await GetSnapshotContent(request));
+  const SnapshotInode source = HIVEFS_CO_TRY(GetSnapshotInode(request));
+  const auto inode =
+      HIVEFS_CO_TRY(co_await request.session().snapshots.GetInode(source.snapshot, source.inode));
+  copy.snapshot_source = request.filesystem().OpenSnapshotContent(source.snapshot, *inode);
   co_return co_await CopyRangeToNode(request, destination, std::move(copy));
 }
 

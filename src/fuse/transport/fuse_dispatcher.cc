@@ -19,12 +19,12 @@ constexpr Duration kUnknownSignalTimeout = 5s;
 
 // The kernel may send no interrupt for the close of an exit or for direct I/O, and umount(8) has no
 // signal.
-bool NeedsCallerCheck(FuseRequest& request) {
+bool NeedsCallerCheck(KernelRequest& request) {
   return request.IsInterrupted() || request.extras().is_close || request.extras().is_direct_write ||
          request.extras().is_direct_read || request.extras().reads_root_attributes;
 }
 
-bool ShouldCancel(FuseRequest& request, CallerState caller) {
+bool ShouldCancel(KernelRequest& request, CallerState caller) {
   switch (caller) {
     case CallerState::kDying:
       return true;
@@ -40,17 +40,15 @@ bool ShouldCancel(FuseRequest& request, CallerState caller) {
 
 }  // namespace
 
-std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, KernelNodeId node) {
-  auto created = std::make_unique<FuseRequest>(context_, request, node, std::exchange(extras_, {}));
+void FuseDispatcher::WatchInterrupts(fuse_req_t raw_request, KernelRequest* request) {
   const auto handle_interrupt = [](fuse_req_t interrupted, void* target) {
-    static_cast<FuseRequest*>(target)->GetInterrupt()->RecordSignal();
-    static_cast<FuseDispatcher*>(fuse_req_userdata(interrupted))->StartRequestScan();
+    static_cast<KernelRequest*>(target)->GetInterrupt()->RecordSignal();
+    FromRequest(interrupted).StartRequestScan();
   };
-  fuse_req_interrupt_func(request, handle_interrupt, created.get());
-  return created;
+  fuse_req_interrupt_func(raw_request, handle_interrupt, request);
 }
 
-void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
+void FuseDispatcher::StartHandler(std::unique_ptr<KernelRequest> request, Task<Status> handler) {
   if (!is_refusing_) tasks_.Spawn(RunHandler(std::move(request), std::move(handler)));
 }
 
@@ -67,7 +65,7 @@ void FuseDispatcher::RefuseRequests() {
   }
 }
 
-Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
+Task<> FuseDispatcher::RunHandler(std::unique_ptr<KernelRequest> request, Task<Status> handler) {
   const auto entry = running_.emplace_hint(running_.end(), ++last_request_number_,
                                            RunningRequest{.request = request.get()});
   const size_t write_size = request->extras().is_spilled ? 0 : request->extras().write_data.size();
@@ -88,7 +86,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   }
   while (!ListWritesBeforeFlush(entry->first).empty()) co_await SleepFor(kWriteCheckInterval);
   request->ReplyErrno(status.ToErrno());
-  on_reply_();
+  context_.device.RecordReply();
   context_.write_intake.EndWrite(write_size);
   transfers_.erase(entry->first);
   running_.erase(entry);
@@ -96,13 +94,13 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
 
 // An exit sends FLUSH, but does not await an io_uring write. If the process of such a write is
 // unknown, only the reply to that FLUSH can order the two.
-std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_number) const {
-  FuseRequest& flush = *running_.at(flush_number).request;
-  std::vector<FuseRequest*> writes;
+std::vector<KernelRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_number) const {
+  KernelRequest& flush = *running_.at(flush_number).request;
+  std::vector<KernelRequest*> writes;
   if (flush.extras().opcode != FUSE_FLUSH || flush.IsAnswered()) return writes;
   for (const auto& [request_number, running] : transfers_) {
     if (request_number > flush_number) break;
-    FuseRequest& write = *running->request;
+    KernelRequest& write = *running->request;
     if (write.extras().is_direct_write && write.extras().writer_id == 0 && !write.IsAnswered() &&
         write.node() == flush.node() && write.extras().lock_owner == flush.extras().lock_owner) {
       writes.push_back(&write);
@@ -112,7 +110,7 @@ std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_n
 }
 
 // The kernel sends RELEASE, which ends a flock and the ownership, only after the file's readahead.
-void FuseDispatcher::StartReadaheadTimeouts(const FuseRequest& flush) {
+void FuseDispatcher::StartReadaheadTimeouts(const KernelRequest& flush) {
   for (const auto& [request_number, running] : transfers_) {
     if (running->request->extras().is_readahead && running->request->HasSameHandles(flush) &&
         !std::exchange(running->has_timeout, true)) {
@@ -124,13 +122,13 @@ void FuseDispatcher::StartReadaheadTimeouts(const FuseRequest& flush) {
 // If the close was not the last one, the kernel requests each page again for its reader.
 Task<> FuseDispatcher::ExpireReadahead(uint64_t request_number) {
   co_await SleepFor(kClosedReadaheadTimeout);
-  if (FuseRequest* request = FindUnansweredRequest(request_number)) {
+  if (KernelRequest* request = FindUnansweredRequest(request_number)) {
     request->ReplyErrno(EINTR);
     request->StopUsingHandles();
   }
 }
 
-FuseRequest* FuseDispatcher::FindUnansweredRequest(uint64_t request_number) const {
+KernelRequest* FuseDispatcher::FindUnansweredRequest(uint64_t request_number) const {
   const auto found = running_.find(request_number);
   if (found == running_.end() || found->second.request->IsAnswered()) return nullptr;
   return found->second.request;
@@ -170,7 +168,7 @@ Task<> FuseDispatcher::CancelWritesOfThread(pid_t thread_id) {
 }
 
 Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
-  FuseRequest& watched = *running_.at(request_number).request;
+  KernelRequest& watched = *running_.at(request_number).request;
   const pid_t thread_id = watched.thread_id();
   CallerInspector& inspector = context_.device.GetCallerInspector();
   // The process of a direct write can outlive its thread, such as an idle worker of io_uring.
@@ -181,7 +179,7 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     scope.Spawn([&]() -> Task<> {
       writer_id =
           co_await inspector.GetProcessId(known_writer_id != 0 ? known_writer_id : thread_id);
-      FuseRequest* request = FindUnansweredRequest(request_number);
+      KernelRequest* request = FindUnansweredRequest(request_number);
       // If the thread has exited, `writer_id` may be no process id.
       if (request != nullptr && (writer_id != thread_id || !inspector.HasExited(thread_id))) {
         request->extras().writer_id = writer_id;
@@ -193,22 +191,15 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
     const bool has_thread_exited = writer_id != 0 && inspector.HasExited(thread_id);
     const CallerState caller = co_await ProbeCaller(has_thread_exited ? writer_id : thread_id);
-    FuseRequest* request = FindUnansweredRequest(request_number);
+    KernelRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
-    // The caller may hold the inode lock that permits the higher size.
-    if (request->extras().opcode != FUSE_READ &&
-        context_.files.inodes().TestOpenInode(request->node(), &KernelFileInode::IsRaisingSize))
-      continue;
-    if (request->extras().is_dropping_pages &&
-        !context_.files.inodes().TestOpenInode(request->node(), &KernelFileInode::MayBlockDrops)) {
-      continue;
-    }
+    if (request->DefersCancellation()) continue;
     if (caller == CallerState::kDying && request->extras().is_direct_write &&
         dying_writers_.insert(thread_id).second) {
       tasks_.Spawn(CancelWritesOfThread(thread_id));
     }
     if (caller == CallerState::kDying) {
-      for (FuseRequest* write : ListWritesBeforeFlush(request_number)) {
+      for (KernelRequest* write : ListWritesBeforeFlush(request_number)) {
         write->GetInterrupt()->RequestCancellation();
       }
     }

@@ -6,7 +6,7 @@
 
 #include "async/task_scope.h"
 #include "fuse/caller/caller_state.h"
-#include "fuse/transport/fuse_request.h"
+#include "fuse/transport/kernel_request.h"
 
 namespace hivefs {
 
@@ -20,15 +20,23 @@ namespace hivefs {
 // A close, a sync and an unlock have no commit point. They finish although they are cancelled.
 class FuseDispatcher {
  public:
-  FuseDispatcher(FuseContext context, Callback on_reply)
-      : context_(std::move(context)), on_reply_(std::move(on_reply)) {}
+  explicit FuseDispatcher(SessionContext& context) : context_(context) {}
 
-  FuseContext& context() { return context_; }
+  // The dispatcher is the user data of its libfuse session.
+  static FuseDispatcher& FromRequest(fuse_req_t request) {
+    return *static_cast<FuseDispatcher*>(fuse_req_userdata(request));
+  }
+  SessionContext& context() { return context_; }
   // Applies to the next CreateRequest.
   void SetExtras(FuseRequestExtras extras) { extras_ = std::move(extras); }
-  std::unique_ptr<FuseRequest> CreateRequest(fuse_req_t request, KernelNodeId node);
+  template <typename Request, typename Context>
+  std::unique_ptr<Request> CreateRequest(Context& context, fuse_req_t request, KernelNodeId node) {
+    auto created = std::make_unique<Request>(context, request, node, std::exchange(extras_, {}));
+    WatchInterrupts(request, created.get());
+    return created;
+  }
   // Replies with the errno of `handler`, 0 included, unless that has replied.
-  void StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
+  void StartHandler(std::unique_ptr<KernelRequest> request, Task<Status> handler);
 
   size_t CountRunningRequests(KernelNodeId node) const;
   // Answers all running and later requests with ENOTCONN, and cancels those that it can.
@@ -36,26 +44,26 @@ class FuseDispatcher {
 
  private:
   struct RunningRequest {
-    FuseRequest* request = nullptr;
+    KernelRequest* request = nullptr;
     bool is_watched = false;
     bool has_timeout = false;
   };
 
-  Task<> RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
+  static void WatchInterrupts(fuse_req_t raw_request, KernelRequest* request);
+  Task<> RunHandler(std::unique_ptr<KernelRequest> request, Task<Status> handler);
   // The reply to a FLUSH waits until this is empty. It is empty for any other request.
-  std::vector<FuseRequest*> ListWritesBeforeFlush(uint64_t flush_number) const;
-  void StartReadaheadTimeouts(const FuseRequest& flush);
+  std::vector<KernelRequest*> ListWritesBeforeFlush(uint64_t flush_number) const;
+  void StartReadaheadTimeouts(const KernelRequest& flush);
   Task<> ExpireReadahead(uint64_t request_number);
   // Returns nullptr if the request has been answered.
-  FuseRequest* FindUnansweredRequest(uint64_t request_number) const;
+  KernelRequest* FindUnansweredRequest(uint64_t request_number) const;
   void StartRequestScan();
   Task<> ScanRequests();
   Task<CallerState> ProbeCaller(pid_t thread_id);
   Task<> CancelWritesOfThread(pid_t thread_id);
   Task<> WatchCaller(uint64_t request_number);
 
-  FuseContext context_;
-  Callback on_reply_;
+  SessionContext& context_;
   FuseRequestExtras extras_;
   bool is_refusing_ = false;
   bool is_scan_pending_ = false;

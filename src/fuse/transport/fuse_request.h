@@ -1,117 +1,47 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-#include <fuse_lowlevel.h>
-
-#include <string>
-#include <vector>
-
 #include "client/filesystem.h"
 #include "fuse/files/file_coherence.h"
 #include "fuse/files/page_prefetcher.h"
 #include "fuse/names/name_reply.h"
-#include "fuse/snapshots/snapshot_node_table.h"
-#include "fuse/transport/fuse_device.h"
-#include "fuse/transport/handle_users.h"
-#include "fuse/transport/write_intake.h"
+#include "fuse/transport/kernel_request.h"
 
 namespace hivefs {
 
-// What all requests of one mount share.
-struct FuseContext {
-  Environment& environment;
-  FuseDevice& device;
+// What all requests of a mount of the live filesystem share.
+struct FuseContext : SessionContext {
   Filesystem& filesystem;
   NameCoherence& names;
-  WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
   FileCoherence& files;
-  HandleUsers handle_users;
-  SnapshotNodeTable snapshot_nodes;
-  size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 
-// The parts of a kernel message that libfuse 3.14 does not pass to its callbacks.
-struct FuseRequestExtras {
-  uint32_t opcode = 0;
-  Buffer write_data;
-  bool is_spilled = false;  // WriteSpill has moved `write_data`.
-  bool clears_set_id_bits = false;
-  bool is_close = false;  // FLUSH or RELEASE.
-  bool reads_root_attributes = false;
-  bool is_direct_read = false;  // Only such a read has a lock owner.
-  bool is_direct_write = false;
-  bool is_readahead = false;       // No caller gets its error.
-  bool is_dropping_pages = false;  // They may have bytes of the caller's withdrawn write.
-  uint64_t lock_owner = 0;         // Identifies the descriptor table of a direct write or a FLUSH.
-  pid_t writer_id = 0;             // If set, the write is refused after the exit of this process.
-};
-
-struct stat ConvertToStat(const AttributeReply& reply);
-
-// One kernel request. Only the first reply is sent.
-class FuseRequest {
+// A request on a node of the live filesystem.
+class FuseRequest final : public KernelRequest {
  public:
   FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId node,
               FuseRequestExtras extras);
-  FuseRequest(const FuseRequest&) = delete;
-  FuseRequest& operator=(const FuseRequest&) = delete;
-  ~FuseRequest();
 
   FuseContext& context() const { return context_; }
   Filesystem& filesystem() const { return context_.filesystem; }
-  KernelNodeId node() const { return node_; }
-  InodeId inode() const { return inode_; }
-  pid_t thread_id() const { return thread_id_; }
-  uint32_t uid() const { return caller_.uid; }
-  TimePoint arrival_time() const { return arrival_time_; }
-  FuseRequestExtras& extras() { return extras_; }
-  Caller GetCaller();
   // Unset for root, and unless the request changes names.
   std::optional<PermissionCheck>& permission_check() { return caller_.permission_check; }
   NameReply& name_reply() { return name_reply_; }
   FileCall GetCall(FileHandleId handle = {}) {
-    return {node_, handle, thread_id_, &on_error_reply_};
+    return {node(), handle, thread_id(), &on_error_reply_};
   }
+  bool DefersCancellation() override;
 
-  const InterruptFlag& GetInterrupt();
-  bool IsInterrupted() const { return hivefs::IsInterrupted(caller_.interrupt); }
-  bool IsAnswered() const { return request_ == nullptr; }
-
-  // Counts the request in `handle_users` until it is destroyed.
-  void UseHandle(FileHandleId handle);
-  void StopUsingHandles();
-  bool HasSameHandles(const FuseRequest& other) const { return handles_ == other.handles_; }
-
-  // Calls the libfuse function `reply`. Returns true if the kernel accepted the reply.
-  template <typename Function, typename... Arguments>
-  bool SendReply(Function reply, Arguments... arguments) {
-    return !IsAnswered() && reply(BeginReply(0), arguments...) == 0;
-  }
-  void ReplyErrno(int error_number);
   // Converts an entry of this request's reply, which the caller sends at once.
   fuse_entry_param GrantEntry(EntryReply entry);
   Status ReplyEntry(const Result<EntryReply>& entry);
   Status ReplyAttributes(const Result<AttributeReply>& attributes);
-  // Large data is copied to the kernel on a worker.
-  Task<> ReplyData(BufferList data);
 
  private:
-  // Marks the request as answered, records its metrics, and returns its libfuse handle.
-  fuse_req_t BeginReply(int error_number);
   fuse_entry_param GrantTimeouts(KernelNodeId node, const EntryReply& entry);
 
   FuseContext& context_;
-  fuse_req_t request_;
-  KernelNodeId node_;
-  InodeId inode_;
-  FuseRequestExtras extras_;
-  Caller caller_;
-  pid_t thread_id_;
-  NameReply name_reply_{context_.names, {extras_.opcode, thread_id_, node_}};
-  std::function<void()> on_error_reply_;
-  const TimePoint arrival_time_ = GetTime();
-  absl::InlinedVector<FileHandleId, 2> handles_;
+  NameReply name_reply_{context_.names, {extras().opcode, thread_id(), node()}};
 };
 
 }  // namespace hivefs

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "fuse/transport/fuse_request.h"
+#include "fuse/transport/kernel_request.h"
 
 namespace hivefs {
 

@@ -8,7 +8,6 @@
 #include "metadata/leader/reaper.h"
 #include "metadata/leader/rechunker.h"
 #include "metadata/leader/sealed_run.h"
-#include "metadata/leader/snapshot_read_service.h"
 #include "metadata/state/file_locks.h"
 #include "protocol/upgrade.h"
 #include "rpc/rate_limiter.h"
@@ -44,8 +43,6 @@ class Leader {
       co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (requires { cuts_.Handle(request); }) {
       co_return co_await cuts_.Handle(std::move(request));
-    } else if constexpr (requires { snapshot_reads_.Handle(request); }) {
-      co_return co_await snapshot_reads_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await RegisterMount({request, caller});
     } else if constexpr (std::is_same_v<Request, ListOtherMountsRequest>) {
@@ -98,7 +95,6 @@ class Leader {
   Rechunker rechunker_;
   AuditSource audit_source_;
   CutService cuts_{context_, executor_.coordinator()};
-  SnapshotReadService snapshot_reads_{context_};
   TaskScope scope_;
 };
 

@@ -74,7 +74,8 @@ Task<Result<GetExtentsReply>> SnapshotReadService::Handle(GetSnapshotExtentsRequ
 
 Task<Status> SnapshotReadService::CheckRetained(SnapshotId snapshot) {
   const RowVersions& versions = context_.tables.versions();
-  if (versions.IsRetained(snapshot)) co_return Status();
+  if (versions.IsRetained(snapshot) && context_.replica.IsVerified()) co_return Status();
+  HIVEFS_CO_TRY(context_.replica.CheckLeader());
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   if (versions.IsRetained(snapshot)) co_return Status();
   co_return MakeError(ErrorCode::kNotFound, "shard {} does not retain snapshot {}",

@@ -5,8 +5,8 @@
 
 namespace hivefs::metadata {
 
-// Answers the reads of snapshots. A replica that retains a snapshot has its final rows, so only a
-// refusal needs a read barrier.
+// Answers the reads of snapshots, also on a follower. A replica that retains a snapshot has its
+// final rows, so only a refusal needs the leader and a read barrier.
 class SnapshotReadService {
  public:
   explicit SnapshotReadService(const ShardContext& context) : context_(context) {}

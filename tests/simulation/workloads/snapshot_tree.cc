@@ -24,7 +24,7 @@ class SnapshotWalk {
   }
 
  private:
-  Task<Status> VisitInode(std::string path, DirectoryEntry entry, InodeId parent) {
+  Task<Status> VisitInode(std::string path, SnapshotEntry entry, InodeId parent) {
     const auto inode = HIVEFS_CO_TRY(co_await reader_.GetInode(snapshot_, entry.inode));
     if ((inode->attributes.mode & S_IFMT) != entry.type ||
         (inode->IsDirectory() && inode->parent != parent)) {
@@ -37,8 +37,8 @@ class SnapshotWalk {
     tree_[path] = inode->symlink_target;
     if (inode->IsDirectory()) co_return co_await VisitChildren(path, inode->id);
     if (!inode->IsRegularFile()) co_return Status();
-    const auto content = HIVEFS_CO_TRY(co_await reader_.OpenContent(snapshot_, inode->id));
-    const BufferList bytes = HIVEFS_CO_TRY(co_await content->Read(0, inode->attributes.size + 1));
+    const BufferList bytes =
+        HIVEFS_CO_TRY(co_await reader_.Read(snapshot_, inode->id, 0, inode->attributes.size + 1));
     tree_[path] = JoinBuffers(bytes).view();
     co_return Status();
   }
@@ -46,11 +46,11 @@ class SnapshotWalk {
   Task<Status> VisitChildren(std::string path, InodeId directory) {
     std::vector<Task<Status>> visits;
     for (uint64_t cookie = 0;;) {
-      const std::vector<DirectoryEntry> entries = HIVEFS_CO_TRY(
+      const std::vector<SnapshotEntry> entries = HIVEFS_CO_TRY(
           co_await reader_.ReadDirectory(snapshot_, directory, cookie, kSnapshotPageEntryCount));
       if (entries.empty()) break;
       cookie = entries.back().cookie;
-      for (const DirectoryEntry& entry : entries) {
+      for (const SnapshotEntry& entry : entries) {
         if (S_ISDIR(entry.type)) --link_differences_[directory];
         visits.push_back(VisitInode(path + "/" + entry.name, entry, directory));
       }

@@ -14,9 +14,8 @@ inline Task<Result<SnapshotInfo>> RequestSnapshot(ShardRouter& router, std::stri
 
 inline Task<Result<std::string>> ReadSnapshotInode(SimulatedMount& mount, SnapshotId snapshot,
                                                    InodeId inode) {
-  const auto content =
-      HIVEFS_CO_TRY(co_await mount.filesystem().GetSnapshotReader().OpenContent(snapshot, inode));
-  const BufferList bytes = HIVEFS_CO_TRY(co_await content->Read(0, kGiB));
+  const BufferList bytes =
+      HIVEFS_CO_TRY(co_await mount.filesystem().GetSnapshotReader().Read(snapshot, inode, 0, kGiB));
   co_return std::string(JoinBuffers(bytes).view());
 }
 

@@ -1,0 +1,74 @@
+#include "client/snapshots/snapshot_host.h"
+
+#include <filesystem>
+
+#include "async/wait.h"
+#include "client/recovery/pool_growth.h"
+
+namespace hivefs {
+
+Task<Result<std::unique_ptr<SnapshotHost>>> SnapshotHost::Start(Environment& environment,
+                                                                FilesystemOptions options,
+                                                                std::string name,
+                                                                std::string subdirectory) {
+  HIVEFS_CO_TRY(ValidateSnapshotName(name));
+  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::Create(environment);
+  std::unique_ptr<ShardRouter> router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
+      *endpoint, options.node_addresses, GetTime() + options.connect_timeout));
+  HIVEFS_CO_TRY(
+      co_await WaitForLastNodeId(*router, options.last_node_ids[router->GetShardMap()->pool],
+                                 options.node_addresses, GetTime() + options.connect_timeout));
+  HIVEFS_CO_TRY(CheckSnapshotLevels(*router->GetShardMap()));
+  auto host =
+      std::make_unique<SnapshotHost>(environment, options, std::move(endpoint), std::move(router));
+  const std::optional<Status> status =
+      co_await AwaitFor(options.connect_timeout, host->SelectRoot(name, std::move(subdirectory)));
+  if (!status) {
+    co_return MakeError(ErrorCode::kTimeout,
+                        "the pool did not return snapshot {} within --connect-timeout; see "
+                        "`hivefs status`",
+                        name);
+  }
+  HIVEFS_CO_TRY(*status);
+  co_return host;
+}
+
+SnapshotHost::SnapshotHost(Environment& environment, const FilesystemOptions& options,
+                           std::unique_ptr<RpcEndpoint> endpoint,
+                           std::unique_ptr<ShardRouter> router)
+    : endpoint_(std::move(endpoint)),
+      router_(std::move(router)),
+      chunks_(environment, *router_, options.memory_bytes / 3),
+      reader_(*router_, chunks_, registry_, options.memory_bytes / 2) {}
+
+Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory) {
+  const auto names = HIVEFS_CO_TRY(co_await reader_.ListSnapshots(kRootProject));
+  const auto found = std::ranges::find(names.snapshots, name, &NamedSnapshot::name);
+  if (found == names.snapshots.end()) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "snapshot {:?} does not exist; `hivefs snapshot list` shows the names",
+                        name);
+  }
+  snapshot_ = found->id;
+  const std::filesystem::path path = (std::filesystem::path("/") / subdirectory).lexically_normal();
+  for (const std::filesystem::path& component : path.relative_path()) {
+    if (component.empty()) continue;
+    const auto child = HIVEFS_CO_TRY(co_await reader_.Lookup(snapshot_, root_, component));
+    if (!child || !child->IsDirectory()) {
+      co_return MakeError(ErrorCode::kNotFound, "snapshot {} has no directory {:?}: {:?} is {}",
+                          name, path.native(), component.native(),
+                          child ? "a file or a symlink" : "absent");
+    }
+    root_ = child->id;
+  }
+  co_return (co_await reader_.GetInode(snapshot_, root_)).status();
+}
+
+HostStatus SnapshotHost::GetHostStatus() const {
+  return {.read_bytes = registry_.read_bytes,
+          .downloaded_bytes = chunks_.GetDownloadedBytes(),
+          .operation_count = operation_count,
+          .is_read_only = true};
+}
+
+}  // namespace hivefs
