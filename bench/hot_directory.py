@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -41,11 +42,14 @@ def run_commands(hosts: Hosts, commands: Sequence[str]) -> list[Report]:
 
 @contextlib.contextmanager
 def start_hosts(cluster: LocalCluster, arguments: argparse.Namespace) -> Iterator[Hosts]:
-    (config_path,) = cluster.directory.glob("config/host-0/*.toml")
     hosts: list[subprocess.Popen[str]] = []
     try:
         for first_index in range(0, arguments.hosts, CONCURRENT_START_COUNT):
             for index in range(first_index, arguments.hosts)[:CONCURRENT_START_COUNT]:
+                # Journals that share a host's name would watch each other, which costs requests.
+                cluster.run_admin("host", "add", f"publisher-{index}")
+                config_path = cluster.directory / f"config/publisher-{index}/host.toml"
+                shutil.copy(cluster.directory / "config/host-0/host.toml", config_path)
                 command = [str(BUILD_DIRECTORY / "publish_load"), DIRECTORY_NAME, str(index)]
                 command += [f"--config={config_path}", f"--file-size={arguments.file_size}"]
                 if index < arguments.mounts:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shlex
 import subprocess
 import tempfile
 import time
@@ -13,6 +14,7 @@ from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 HIVEFS = Path(os.environ.get("HIVEFS_PROGRAM", BUILD_DIRECTORY / "hivefs"))
+EXTRA_CLUSTER_FLAGS = shlex.split(os.environ.get("HIVEFS_CLUSTER_FLAGS", ""))
 COMMAND_TIMEOUT_SECONDS = 1800
 
 Report = dict[str, Any]
@@ -47,9 +49,11 @@ class LocalCluster:
     def run_cluster_command(self, subcommand: str, *arguments: object) -> bytes:
         return run_command(HIVEFS, "cluster", subcommand, self.directory, *arguments)
 
+    def run_admin(self, *arguments: object, check: bool = True) -> bytes:
+        return run_command(HIVEFS, *arguments, f"--config={self.directory}/admin.toml", check=check)
+
     def query_admin(self, *arguments: object, check: bool = True) -> Report:
-        flags = ("--json", "--config", self.directory / "admin.toml")
-        return dict(json.loads(run_command(HIVEFS, *arguments, *flags, check=check)))
+        return dict(json.loads(self.run_admin(*arguments, "--json", check=check)))
 
     def get_mount(self, index: int) -> Path:
         return self.directory / "mnt" / str(index)
@@ -128,7 +132,7 @@ def start_cluster(parent_directory: Path | None, *flags: object) -> Iterator[Loc
     with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
         cluster = LocalCluster(Path(directory) / "pool")
         try:
-            cluster.run_cluster_command("up", *flags)
+            cluster.run_cluster_command("up", *flags, *EXTRA_CLUSTER_FLAGS)
             yield cluster
         finally:
             cluster.run_cluster_command("kill", "*")

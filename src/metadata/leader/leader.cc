@@ -8,24 +8,44 @@ namespace {
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kLevelCheckInterval = 250ms;
 
-bool MayHoldChanges(Tables& tables, JournalId id) {
-  return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
+// Returns those of the ascending `ids` that own an inode or await a salvage. All hosts of a farm
+// can share one name, so each seek in the owner index also skips the ids that own nothing.
+std::vector<JournalId> SelectJournalsWithChanges(Tables& tables, std::vector<JournalId> ids) {
+  JournalId next_owner;
+  std::erase_if(ids, [&](JournalId id) {
+    if (next_owner < id) {
+      const auto keys =
+          tables.ListKeys(MakeKey(kOwnerTag, id), GetPrefixEnd(MakeKey(kOwnerTag)), 1);
+      next_owner = {keys.empty() ? UINT64_MAX : ParseKeyPart<uint64_t>(keys[0], kFirstPartOffset)};
+    }
+    return next_owner != id && !tables.GetJournal(id).awaits_salvage;
+  });
+  return ids;
+}
+
+std::vector<JournalId> ListOtherJournals(Tables& tables, const std::string& host_name,
+                                         JournalId own_id) {
+  std::vector<JournalId> ids = tables.ListJournalsOfHost(host_name);
+  std::erase(ids, own_id);
+  return ids;
 }
 
 // A request of a crashed mount can still be pending, and give its journal an ownership.
 bool HasOtherJournal(Tables& tables, const std::string& host_name, JournalId own_id) {
-  return std::ranges::any_of(tables.ListHostJournals(), [&](const auto& entry) {
-    const auto& [id, journal] = entry;
-    const bool may_acquire = journal.presence == JournalPresence::kPresent && !journal.is_evicted;
-    return journal.host_name == host_name && id != own_id &&
-           (may_acquire || MayHoldChanges(tables, id));
-  });
+  const std::vector<JournalId> ids = ListOtherJournals(tables, host_name, own_id);
+  return std::ranges::any_of(ids,
+                             [&](JournalId id) { return !tables.GetJournal(id).is_evicted; }) ||
+         !SelectJournalsWithChanges(tables, ids).empty();
 }
 
 Task<ListOtherMountsReply> CheckOtherJournals(const ShardContext& context, HostCaller& hosts,
                                               std::string host_name, ListOtherMountsRequest request,
                                               bool awaits_connection) {
-  const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
+  Tables& tables = context.tables;
+  const std::vector<JournalId> ids = SelectJournalsWithChanges(
+      tables, ListOtherJournals(tables, host_name, request.mount.journal));
+  std::set<JournalId> connected;
+  if (!awaits_connection) connected = context.router.GetEndpoint().ListConnectedJournals();
   ListOtherMountsReply reply;
   const auto ping_mount = [&](MountId mount) -> Task<> {
     bool has_replied = awaits_connection || connected.contains(mount.journal);
@@ -37,11 +57,9 @@ Task<ListOtherMountsReply> CheckOtherJournals(const ShardContext& context, HostC
     if (!has_replied) reply.unreachable_keys.push_back(mount.GetKey());
   };
   std::vector<Task<>> pings;
-  for (const auto& [id, journal] : context.tables.ListHostJournals()) {
-    const MountId mount{id, journal.epoch};
-    if (journal.host_name == host_name && id != request.mount.journal &&
-        std::ranges::count(request.ignored_keys, mount.GetKey()) == 0 &&
-        MayHoldChanges(context.tables, id)) {
+  for (const JournalId id : ids) {
+    const MountId mount{id, tables.GetJournal(id).epoch};
+    if (std::ranges::count(request.ignored_keys, mount.GetKey()) == 0) {
       pings.push_back(ping_mount(mount));
     }
   }
@@ -103,7 +121,8 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   reply.is_mount_storm = is_mount_storm;
   const MountId mount = command.request.mount;
   if (reply.is_outdated) {
-    reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
+    reply.has_unreachable_changes =
+        !SelectJournalsWithChanges(context_.tables, {mount.journal}).empty();
   } else if (HasOtherJournal(context_.tables, command.caller.name, mount.journal)) {
     reply.has_active_journal = true;
     // An older journal only watches the other, whose own mount may be about to return.

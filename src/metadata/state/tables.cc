@@ -71,6 +71,7 @@ void Tables::Reload() {
   // Only a damaged store has an unallocated inode, which fsck must be able to read.
   if (!ListInodes(MakeKey(kInodeTag), max_inode_, 1).empty()) max_inode_ = {UINT64_MAX};
   journal_cache_.clear();
+  journals_by_host_.reset();
   versions_.Reload();
 }
 
@@ -227,6 +228,7 @@ void Tables::PutJournal(JournalId journal, JournalState state, JournalPresence p
   if (state.presence != presence) Delete(make_key());
   state.presence = presence;
   Put(make_key(), state);
+  if (journals_by_host_) (*journals_by_host_)[state.host_name].insert(journal);
   journal_cache_[journal] = std::move(state);
 }
 
@@ -238,6 +240,22 @@ std::vector<std::pair<JournalId, JournalState>> Tables::ListHostJournals() {
                           std::move(state));
   });
   return journals;
+}
+
+std::vector<JournalId> Tables::ListJournalsOfHost(const std::string& host_name) {
+  if (!journals_by_host_) {
+    journals_by_host_.emplace();
+    for (const auto& [id, journal] : ListHostJournals()) {
+      (*journals_by_host_)[journal.host_name].insert(id);
+    }
+  }
+  std::set<JournalId>& ids = (*journals_by_host_)[host_name];
+  std::erase_if(ids, [&](JournalId id) {
+    const JournalState& journal = GetJournal(id);
+    return journal.presence != JournalPresence::kPresent || journal.is_node ||
+           journal.host_name != host_name;
+  });
+  return {ids.begin(), ids.end()};
 }
 
 uint64_t Tables::AllocateSerials(uint32_t count) {

@@ -109,6 +109,8 @@ class Tables {
                   JournalPresence presence = JournalPresence::kPresent);
   // Omits departed journals.
   std::vector<std::pair<JournalId, JournalState>> ListHostJournals();
+  // The ids of the above that belong to `host_name`, in ascending order. Only the first call scans.
+  std::vector<JournalId> ListJournalsOfHost(const std::string& host_name);
 
   // Returns the first of `count` new inode serials.
   uint64_t AllocateSerials(uint32_t count);
@@ -154,6 +156,8 @@ class Tables {
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> inode_cache_;
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> old_inode_cache_;
   absl::flat_hash_map<JournalId, JournalState> journal_cache_;
+  // Built on demand. It can still list a journal that has departed or changed its host name.
+  std::optional<absl::flat_hash_map<std::string, std::set<JournalId>>> journals_by_host_;
 };
 
 }  // namespace hivefs::metadata

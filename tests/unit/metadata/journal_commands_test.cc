@@ -17,6 +17,22 @@ TEST_F(JournalCommandTest, RepeatedRecordHasNoEffect) {
   EXPECT_EQ(GetReferenceCounts(), (ReferenceCounts{{MakeHash(2), 1}}));
 }
 
+TEST_F(JournalCommandTest, JournalsOfAHostAreListedWithoutAScan) {
+  using Ids = std::vector<JournalId>;
+  EXPECT_EQ(tables_.ListJournalsOfHost("host"), (Ids{kMountA.journal, kMountB.journal}));
+  constexpr MountId kMountC{JournalId{0xc}, 1};
+  TakeValue(Apply(RegisterCommand{{kMountC, 1}, {Role::kHost, "other"}}));
+  TakeValue(Apply(SetPresenceCommand{kMountA, JournalPresence::kDisconnected}));
+
+  store_.scanned_row_count = 0;
+  EXPECT_EQ(tables_.ListJournalsOfHost("host"), Ids{kMountB.journal});
+  EXPECT_EQ(tables_.ListJournalsOfHost("other"), Ids{kMountC.journal});
+  EXPECT_EQ(store_.scanned_row_count, 0);
+
+  TakeValue(Apply(SetPresenceCommand{kMountA, JournalPresence::kPresent}));
+  EXPECT_EQ(tables_.ListJournalsOfHost("host"), (Ids{kMountA.journal, kMountB.journal}));
+}
+
 TEST_F(JournalCommandTest, GapStopsRecordsAndReleases) {
   const InodeId file = CreateInode("file");
   const CommitRequest commit{.mount = kMountA,
