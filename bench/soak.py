@@ -18,7 +18,7 @@ import statistics
 import sys
 import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -166,7 +166,9 @@ class HostLoad:
                 time.sleep(1)
 
 
-def inject_fault(cluster: LocalCluster, loads: list[HostLoad], node_count: int) -> str:
+def inject_fault(
+    cluster: LocalCluster, launcher: Executor, loads: list[HostLoad], node_count: int
+) -> str:
     """Returns the name of the fault, once it has ended."""
     seconds = random.uniform(0, MAX_FAULT_SECONDS)
     if random.random() < 0.1:
@@ -182,9 +184,9 @@ def inject_fault(cluster: LocalCluster, loads: list[HostLoad], node_count: int) 
         if role == "host" and commands in RESTARTS:
             stack.enter_context(loads[index].restart_lock)
             loads[index].restart_count += 1
-        cluster.run_cluster_command(commands[0], f"{role}-{index}")
+        launcher.submit(cluster.run_cluster_command, commands[0], f"{role}-{index}").result()
         time.sleep(seconds)
-        cluster.run_cluster_command(commands[1], f"{role}-{index}")
+        launcher.submit(cluster.run_cluster_command, commands[1], f"{role}-{index}").result()
     return f"{role}_{commands[0]}"
 
 
@@ -217,14 +219,12 @@ def sample_resources(cluster: LocalCluster, pids: dict[str, list[int]]) -> dict[
     return sample | {"fullest_node_percent": 100 * max(used_shares)}
 
 
-def run_soak(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+def run_soak(cluster: LocalCluster, launcher: Executor, arguments: argparse.Namespace) -> Report:
     mounts = cluster.list_mounts()
     pids = {role: cluster.list_pids(role) for role in ("node", "host")}
     pids = {role: role_pids[: len(role_pids) // 2] for role, role_pids in pids.items()}
-    # A new pool learns its capacities from the nodes' first reports.
-    cluster.wait_until_healthy()
-    capacity_bytes = cluster.query_admin("status")["capacity_bytes"]
-    max_bytes = capacity_bytes * arguments.fill_percent / 100 / len(mounts)
+    available_bytes = cluster.query_admin("status")["available_bytes"]
+    max_bytes = available_bytes * arguments.fill_percent / 100 / len(mounts)
     readers = mounts[: len(mounts) // 2]
     loads = [
         HostLoad(mount, readers[(index + 1) % len(readers)], max_bytes, arguments.mib_rate * MIB)
@@ -240,7 +240,7 @@ def run_soak(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
             end_time = time.monotonic() + 60 * arguments.minutes / INTERVAL_COUNT
             samples: list[dict[str, float]] = []
             while not samples or time.monotonic() < end_time:
-                counts[inject_fault(cluster, loads, arguments.nodes)] += 1
+                counts[inject_fault(cluster, launcher, loads, arguments.nodes)] += 1
                 time.sleep(random.uniform(0, MAX_FAULT_SECONDS))
                 samples.append(sample_resources(cluster, pids))
                 for future in filter(Future.done, futures):
@@ -271,13 +271,16 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--hosts", type=int, default=6, help="at least 4")
     parser.add_argument("--node-capacity", default="1GiB")
-    parser.add_argument("--fill-percent", type=float, default=85, help="as in df")
+    parser.add_argument("--fill-percent", type=float, default=85, help="of the available space")
     parser.add_argument("--mib-rate", type=float, default=2, help="each host's MiB/s, at most")
     arguments = parser.parse_args()
     flags = [f"--nodes={arguments.nodes}", f"--hosts={arguments.hosts}", "--fault-injection"]
     flags += [f"--node-capacity={arguments.node_capacity}", "--journal-size=64MiB"]
-    with start_cluster(arguments.directory, *flags) as cluster:
-        report = run_soak(cluster, arguments)
+    with start_cluster(arguments.directory, *flags) as cluster, ProcessPoolExecutor(1) as launcher:
+        # A child of this process would inherit open files, and wait to close those of a paused
+        # mount. So the launcher, which starts before the load, runs the commands of the faults.
+        launcher.submit(cluster.wait_until_healthy).result()
+        report = run_soak(cluster, launcher, arguments)
         cluster.wait_until_healthy()
         print(json.dumps(report | {"final": cluster.check_consistency()}))
 
