@@ -8,6 +8,7 @@
 
 #include "admin/pool_directory.h"
 #include "cli/options.h"
+#include "client/content/disk_chunk_cache.h"
 #include "config/quantity.h"
 #include "io/credentials.h"
 #include "protocol/snapshot_catalog.h"
@@ -16,6 +17,7 @@ namespace hivefs {
 namespace {
 
 constexpr std::string_view kMountStateDirectory = "/var/lib/hivefs";
+constexpr uint64_t kDefaultDiskCacheBytes = 10 * kGiB;
 
 // Applies one word of `-o`, as mount(8) passes it from fstab.
 Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
@@ -42,6 +44,10 @@ Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
     arguments.journal_bytes = HIVEFS_TRY(ParseSize(value));
   } else if (key == "memory") {
     arguments.memory_bytes = HIVEFS_TRY(ParseSize(value));
+  } else if (key == "cache-directory") {
+    arguments.cache_directory = value;
+  } else if (key == "cache-size") {
+    arguments.cache_bytes = HIVEFS_TRY(ParseSize(value));
   } else if (key == "write-wait") {
     arguments.write_wait = HIVEFS_TRY(ParseDuration(value));
   } else if (key == "stop-timeout") {
@@ -102,6 +108,10 @@ void AddMountOptions(CLI::App& command, MountArguments& arguments) {
                 "The journal's size (default: 900MiB)");
   AddSizeOption(command, "--memory", arguments.memory_bytes,
                 "Memory for caches and buffers (default: 384MiB)");
+  command.add_option("--cache-directory", arguments.cache_directory,
+                     "Keep downloaded chunks in this directory of a local disk");
+  AddSizeOption(command, "--cache-size", arguments.cache_bytes,
+                "The size of that cache (default: 10GiB)");
   AddDurationOption(command, "--write-wait", arguments.write_wait,
                     "How long a writer waits for a file that another host owns (default: 30s)");
   AddDurationOption(command, "--connect-timeout", arguments.connect_timeout,
@@ -170,6 +180,23 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
                       arguments.fuse.kernel_options.IsReadOnly() ||
                       identity.role == Role::kReadOnlyHost;
   return options;
+}
+
+Result<std::shared_ptr<DiskChunkCache>> OpenDiskCache(const MountArguments& arguments,
+                                                      const Config& config, uint64_t memory_bytes) {
+  const std::string directory = arguments.cache_directory.value_or(config.mount.cache_directory);
+  if (directory.empty()) {
+    if (!arguments.cache_bytes) return std::shared_ptr<DiskChunkCache>();
+    return Status(ErrorCode::kInvalidArgument, "--cache-size needs --cache-directory");
+  }
+  const uint64_t size =
+      arguments.cache_bytes.value_or(config.mount.cache_bytes.value_or(kDefaultDiskCacheBytes));
+  if (size < kMinDiskCacheBytes || size > kMaxDiskCacheBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "--cache-size is {} bytes; expected {} to {}",
+                     size, FormatSize(kMinDiskCacheBytes), FormatSize(kMaxDiskCacheBytes));
+  }
+  // The chunks that await the disk are the newest ones, which the memory cache has anyway.
+  return DiskChunkCache::Open(directory, size, /*max_backlog_bytes=*/memory_bytes / 6);
 }
 
 std::string PrepareMountLog(const MountArguments& arguments, const FilesystemOptions& options) {

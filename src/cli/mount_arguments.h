@@ -18,6 +18,8 @@ struct MountArguments {
   std::string journal_path;
   std::optional<uint64_t> journal_bytes;
   std::optional<uint64_t> memory_bytes;
+  std::optional<std::string> cache_directory;
+  std::optional<uint64_t> cache_bytes;
   std::optional<Duration> write_wait;
   std::optional<Duration> stop_timeout;
   std::optional<Duration> connect_timeout;
@@ -36,6 +38,9 @@ Status ResolveMountOptions(MountArguments& arguments);
 // The command line overrides the [mount] table, which overrides the defaults.
 Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments,
                                                  const Config& config);
+// Returns nullptr without a cache directory, and if its disk fails.
+Result<std::shared_ptr<DiskChunkCache>> OpenDiskCache(const MountArguments& arguments,
+                                                      const Config& config, uint64_t memory_bytes);
 // Returns the log file of the daemon, and creates the directory of the default one.
 std::string PrepareMountLog(const MountArguments& arguments, const FilesystemOptions& options);
 

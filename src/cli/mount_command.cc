@@ -137,7 +137,7 @@ Status RunMount(MountArguments& arguments) {
   if (arguments.remount) return ChangeMountFlags(arguments.fuse);
   HIVEFS_TRY(CheckMountRequirements());
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
-  const FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
+  FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
   const MountPoint mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
   arguments.fuse.mount_point = mount_point.path;
   arguments.fuse.dead_device = mount_point.dead_device;
@@ -156,6 +156,7 @@ Status RunMount(MountArguments& arguments) {
   if (!config.event_loop_count)
     config.event_loop_count = std::clamp<uint64_t>(parallelism / 2, 1, 4);
 
+  options.disk_cache = HIVEFS_TRY(OpenDiskCache(arguments, config, options.memory_bytes));
   if (!arguments.foreground) HIVEFS_TRY(Daemonize(PrepareMountLog(arguments, options)));
   if (!arguments.snapshot) arguments.fuse.position_advance = ProbePositionAdvance();
   RequestShortSchedulerSlice();

@@ -66,6 +66,8 @@ void VisitMountKeys(auto& mount, Visitor& visitor) {
   visitor.VisitKey("journal_size", mount.journal_bytes, AsSize{kMinJournalBytes, kMaxJournalBytes});
   visitor.VisitKey("memory", mount.memory_bytes, AsSize{kMinMountMemoryBytes});
   visitor.VisitKey("write_wait", mount.write_wait, AsDuration{});
+  visitor.VisitKey("cache_directory", mount.cache_directory, AsPath{});
+  visitor.VisitKey("cache_size", mount.cache_bytes, AsSize{kMinDiskCacheBytes, kMaxDiskCacheBytes});
 }
 
 // Reads the keys of one table, and keeps the first error.

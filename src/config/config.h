@@ -16,6 +16,8 @@ namespace hivefs {
 inline constexpr uint64_t kMinJournalBytes = 2 * kMiB;
 inline constexpr uint64_t kMaxJournalBytes = 1024 * kGiB;
 inline constexpr uint64_t kMinMountMemoryBytes = kMiB;  // A smaller value lacks its unit.
+inline constexpr uint64_t kMinDiskCacheBytes = 16 * kMiB;
+inline constexpr uint64_t kMaxDiskCacheBytes = 8192 * kGiB;  // A file of ext4 ends at 16 TiB.
 
 // The [node] table.
 struct NodeConfig {
@@ -42,6 +44,8 @@ struct MountConfig {
   std::optional<uint64_t> journal_bytes;
   std::optional<uint64_t> memory_bytes;  // The budget for all caches and buffers.
   std::optional<Duration> write_wait;
+  std::string cache_directory;
+  std::optional<uint64_t> cache_bytes;
 
   bool operator==(const MountConfig&) const = default;
 };

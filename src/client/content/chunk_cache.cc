@@ -1,5 +1,7 @@
 #include "client/content/chunk_cache.h"
 
+#include "client/content/disk_chunk_cache.h"
+
 namespace hivefs {
 namespace {
 
@@ -42,24 +44,49 @@ bool HostChunkCache::HasChunk(const ChunkHash& hash) const {
 }
 
 Task<> HostChunkCache::DownloadChunks(EntryList entries) {
+  if (disk_cache_) entries = co_await ReadFromDisk(std::move(entries));
+  if (entries.empty()) co_return;
   std::vector<ChunkHash> hashes;
   hashes.reserve(entries.size());
   for (const auto& entry : entries) hashes.push_back(entry->descriptor.hash);
   auto results = co_await fetcher_.ReadChunks(std::move(hashes), GetTime() + kDownloadTimeout);
   for (size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = *entries[index];
-    in_flight_bytes_ -= GetMemoryBytes(entry.descriptor);
     if (results[index].ok()) {
-      cached_bytes_ += GetMemoryBytes(entry.descriptor);
       downloaded_bytes_ += entry.descriptor.size;
-      recent_download_bytes_.AddTerm(entry.descriptor.size, GetTime());
-      eviction_queue_.push_back(entry.descriptor);
-    } else {
-      entries_.erase(entry.descriptor.hash);
+      if (disk_cache_) disk_cache_->StoreChunk(entry.descriptor.hash, *results[index]);
     }
-    entry.bytes = std::move(results[index]);
-    entry.loaded.NotifyAll();
+    CompleteEntry(entry, std::move(results[index]));
   }
+}
+
+Task<HostChunkCache::EntryList> HostChunkCache::ReadFromDisk(EntryList entries) {
+  std::vector<ChunkDescriptor> chunks;
+  chunks.reserve(entries.size());
+  for (const auto& entry : entries) chunks.push_back(entry->descriptor);
+  BufferList results = co_await disk_cache_->ReadChunks(std::move(chunks));
+  EntryList absent_entries;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (results[index].empty()) {
+      absent_entries.push_back(std::move(entries[index]));
+    } else {
+      CompleteEntry(*entries[index], std::move(results[index]));
+    }
+  }
+  co_return absent_entries;
+}
+
+void HostChunkCache::CompleteEntry(Entry& entry, Result<Buffer> bytes) {
+  in_flight_bytes_ -= GetMemoryBytes(entry.descriptor);
+  if (bytes.ok()) {
+    cached_bytes_ += GetMemoryBytes(entry.descriptor);
+    recent_download_bytes_.AddTerm(entry.descriptor.size, GetTime());
+    eviction_queue_.push_back(entry.descriptor);
+  } else {
+    entries_.erase(entry.descriptor.hash);
+  }
+  entry.bytes = std::move(bytes);
+  entry.loaded.NotifyAll();
 }
 
 }  // namespace hivefs

@@ -13,6 +13,8 @@
 
 namespace hivefs {
 
+class DiskChunkCache;
+
 // Downloads each chunk once for all concurrent readers, and caches it by hash. Eviction is first in
 // first out: chunks of one download share their allocations, and hot data is in the page cache.
 class HostChunkCache {
@@ -24,8 +26,12 @@ class HostChunkCache {
   };
   using EntryList = std::vector<std::shared_ptr<Entry>>;
 
-  HostChunkCache(Environment& environment, ShardRouter& router, uint64_t capacity_bytes)
-      : fetcher_(environment, router), capacity_bytes_(capacity_bytes) {}
+  // `disk_cache` may be null.
+  HostChunkCache(Environment& environment, ShardRouter& router, uint64_t capacity_bytes,
+                 std::shared_ptr<DiskChunkCache> disk_cache = nullptr)
+      : fetcher_(environment, router),
+        disk_cache_(std::move(disk_cache)),
+        capacity_bytes_(capacity_bytes) {}
 
   // Returns an entry for each extent, and starts to download the chunks that are absent.
   EntryList RequestChunks(std::span<const Extent> extents);
@@ -40,8 +46,12 @@ class HostChunkCache {
 
  private:
   Task<> DownloadChunks(EntryList entries);
+  // Completes the entries that `disk_cache_` has, and returns the others.
+  Task<EntryList> ReadFromDisk(EntryList entries);
+  void CompleteEntry(Entry& entry, Result<Buffer> bytes);
 
   ChunkFetcher fetcher_;
+  const std::shared_ptr<DiskChunkCache> disk_cache_;
   const uint64_t capacity_bytes_;
   absl::flat_hash_map<ChunkHash, std::shared_ptr<Entry>> entries_;
   std::deque<ChunkDescriptor> eviction_queue_;

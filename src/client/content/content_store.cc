@@ -11,12 +11,14 @@ constexpr uint64_t kCachedExtentBytes = 128;
 }  // namespace
 
 ContentStore::ContentStore(Environment& environment, ShardRouter& router, RecordPipeline& pipeline,
-                           uint64_t cache_bytes, std::optional<ChunkingParameters> chunking)
+                           uint64_t cache_bytes, std::optional<ChunkingParameters> chunking,
+                           std::shared_ptr<DiskChunkCache> disk_cache)
     : environment_(environment),
       router_(router),
       pipeline_(pipeline),
       chunking_(chunking.value_or(router.GetShardMap()->chunking)),
-      chunk_cache_(std::make_unique<HostChunkCache>(environment, router, cache_bytes / 4 * 3)),
+      chunk_cache_(std::make_unique<HostChunkCache>(environment, router, cache_bytes / 4 * 3,
+                                                    std::move(disk_cache))),
       extent_budget_(std::make_unique<ExtentBudget>(cache_bytes / 8 / kCachedExtentBytes)),
       writers_{.max_tail_bytes = cache_bytes / 8} {}
 

@@ -9,6 +9,7 @@
 
 namespace hivefs {
 
+class DiskChunkCache;
 class HostChunkCache;
 struct ExtentBudget;
 
@@ -18,7 +19,8 @@ class ContentStore {
  public:
   // `cache_bytes` bounds cached chunks, readahead and file maps.
   ContentStore(Environment& environment, ShardRouter& router, RecordPipeline& pipeline,
-               uint64_t cache_bytes, std::optional<ChunkingParameters> chunking = {});
+               uint64_t cache_bytes, std::optional<ChunkingParameters> chunking = {},
+               std::shared_ptr<DiskChunkCache> disk_cache = nullptr);
   ~ContentStore();
 
   // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.

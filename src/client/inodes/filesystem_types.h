@@ -19,6 +19,7 @@
 
 namespace hivefs {
 
+class DiskChunkCache;
 class FileContent;
 
 struct FilesystemOptions {
@@ -35,6 +36,7 @@ struct FilesystemOptions {
   std::optional<ChunkingParameters> chunking;
   bool detects_journal_copies = false;  // A mount sets it; a simulated disk cannot support it.
   Duration stop_timeout{};              // Only reported.
+  std::shared_ptr<DiskChunkCache> disk_cache;  // May be null.
 };
 
 // The changes of open files that are durable without an fsync: none, creates, or all.

@@ -30,8 +30,9 @@ struct HostContext {
   const std::unique_ptr<RecordPipeline> pipeline;
 
   const MountId& mount = pipeline->GetMountId();  // It changes when the journal is salvaged.
-  ContentStore contents{environment, *router, *pipeline,
-                        options.memory_bytes / kContentMemoryDivisor, options.chunking};
+  ContentStore contents{environment,      *router,
+                        *pipeline,        options.memory_bytes / kContentMemoryDivisor,
+                        options.chunking, options.disk_cache};
   LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   LostChangeTracker lost_changes{*router, *pipeline, inodes};

@@ -38,7 +38,7 @@ SnapshotHost::SnapshotHost(Environment& environment, const FilesystemOptions& op
                            std::unique_ptr<ShardRouter> router)
     : endpoint_(std::move(endpoint)),
       router_(std::move(router)),
-      chunks_(environment, *router_, options.memory_bytes / 3),
+      chunks_(environment, *router_, options.memory_bytes / 3, options.disk_cache),
       reader_(*router_, chunks_, registry_, options.memory_bytes / 2) {}
 
 Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory) {
