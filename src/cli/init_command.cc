@@ -72,7 +72,7 @@ void AddInitCommand(CLI::App& program) {
   command.add_option("--metadata-shards", arguments->layout.metadata_shard_count,
                      "Fixed for the pool's lifetime (default: 10 per node, up to 256)");
   command.add_option("--chunk-shards", arguments->layout.chunk_shard_count,
-                     "Fixed for the pool's lifetime (default: 2 per node)");
+                     "The initial count; they split as the pool grows (default: 2 per node)");
   AddSizeOption(command, "--chunk-size", arguments->layout.mean_chunk_size,
                 "The mean, fixed for the pool's lifetime: 16KiB, 32KiB or 64KiB (default)");
   SetAction(command, [arguments] { return InitializePool(*arguments); });

@@ -14,8 +14,6 @@ struct ControlOptions {
   Duration planned_stop_timeout = 15min;
   // Chunk shards whose replicas exceed this size split. With 0, none splits by itself.
   uint64_t shard_split_bytes = 2048 * kGiB;
-  // Off until nodes can clone their replicas.
-  bool are_splits_enabled = false;
 };
 
 }  // namespace hivefs

@@ -96,8 +96,7 @@ PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlS
       replica_(replica),
       state_(state),
       dead_node_timeout_(options.dead_node_timeout),
-      shard_split_bytes_(options.are_splits_enabled ? options.shard_split_bytes : 0),
-      are_splits_enabled_(options.are_splits_enabled),
+      shard_split_bytes_(options.shard_split_bytes),
       stop_marks_(options.planned_stop_timeout) {
   tasks_.Spawn(RunRounds());
 }
@@ -156,8 +155,6 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeCredentialsRequest r
 }
 
 Task<Result<ShardMap>> PlacementDriver::HandleRequest(SplitShardRequest request) {
-  if (!are_splits_enabled_)
-    co_return Status(ErrorCode::kFailedPrecondition, "this build cannot split shards");
   ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([&](ShardMap& next_map) -> Status {
     if (IsShardSplit(next_map, request.shard)) return {};
     HIVEFS_TRY(CheckShardCanSplit(next_map, request.shard));
@@ -247,7 +244,7 @@ Task<Status> PlacementDriver::AdoptReportedSplits() {
   for (const auto& [id, report] : reports_) {
     const auto map = router_.GetShardMap();
     const NodeInfo* node = map->FindNode(id);
-    if (node == nullptr || report.map_version != map->version || !report.split_digest) continue;
+    if (node == nullptr) continue;
     // The node's store can be ahead of its map.
     const std::vector<ShardId> stored_shards =
         report.retained_shards.value_or(std::vector<ShardId>());
@@ -255,9 +252,9 @@ Task<Status> PlacementDriver::AdoptReportedSplits() {
       const std::span<const ShardInfo> shards = FindOverlappingShards(*map, shard);
       return !shards.empty() && IsAncestorShard(shards.front().id, shard);
     };
-    if (report.split_digest == GetSplitDigest(*map) &&
-        std::ranges::none_of(stored_shards, is_unknown))
-      continue;
+    const bool has_other_splits = report.map_version == map->version && report.split_digest &&
+                                  report.split_digest != GetSplitDigest(*map);
+    if (!has_other_splits && std::ranges::none_of(stored_shards, is_unknown)) continue;
     const ShardMap node_map = HIVEFS_CO_TRY(co_await CallNode(
         router_.GetEndpoint(), *node, GetShardMapRequest{}, GetTime() + kPollTimeout));
     spdlog::warn("{} knows other shard splits than map version {}", node->name, map->version);

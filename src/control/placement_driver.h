@@ -66,7 +66,6 @@ class PlacementDriver {
   ControlState& state_;
   const Duration dead_node_timeout_;
   const uint64_t shard_split_bytes_;
-  const bool are_splits_enabled_;
   StopMarks stop_marks_;
   CapacityTracker capacities_;
   NodeReports reports_;  // Of the last round.

@@ -56,7 +56,10 @@ std::optional<ShardId> SelectSplitForBalance(ShardMap map, const PlacementCondit
       CountMovingShards(map) != 0) {
     return std::nullopt;
   }
-  Placer placer(map, map.chunk_shards, conditions.live_nodes, conditions);
+  // A node that has just left the map may still be live.
+  std::set<NodeId> nodes;
+  for (const NodeInfo& node : map.nodes) nodes.insert(node.id);
+  Placer placer(map, map.chunk_shards, std::move(nodes), conditions);
   if (!placer.is_weighted()) return std::nullopt;
   const double tolerance =
       IsPoolFilling(map, conditions.space) ? kFillingLoadTolerance : kLoadTolerance;

@@ -15,7 +15,7 @@ from test_history import assert_promises_hold
 def test_promises_hold_while_an_upgraded_pool_grows(start_cluster, tmp_path, request, choose_size):
     options = {"journal_size": "8MiB", "gc_interval": "300ms", "node_capacity": "1GiB"}
     cluster = start_previous_cluster(
-        start_cluster, hosts=3, racks=3, chunk_shards=48, fault_injection=True, **options
+        start_cluster, hosts=3, racks=3, fault_injection=True, **options
     )
     cluster.restart_with(HIVEFS, *cluster.nodes, *cluster.hosts)
     cluster.run_admin("upgrade", "finish", "--hosts")
@@ -39,5 +39,5 @@ def test_promises_hold_while_an_upgraded_pool_grows(start_cluster, tmp_path, req
     cluster.wait_until_healthy(timeout=180)
     status = cluster.get_status()
     assert len({node["capacity_bytes"] for node in status["nodes"]}) == 2
-    assert status["usable_bytes"] >= 0.85 * status["raw_capacity_bytes"]
+    assert status["usable_bytes"] >= 0.94 * status["raw_capacity_bytes"]
     assert_promises_hold(audit)

@@ -43,6 +43,7 @@ def start_audit(start_cluster, tmp_path, request):
 
 
 def assert_promises_hold(audit, *required_promises):
+    audit.faults.wait_for_shard_split()
     audit.faults.counts["seconds"] = round(audit.get_elapsed_seconds())
     print("faults:", dict(sorted(audit.faults.counts.items())))
     report = audit.check_promises()

@@ -49,6 +49,7 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
                             &Self::HideAllFirstDisks,
                             &Self::SlowNode,
                             &Self::CutSitePower,
+                            &Self::SplitShards,
                             &Self::RebootNodes}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }

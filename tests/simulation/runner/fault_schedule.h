@@ -81,6 +81,9 @@ class FaultSchedule {
   Task<> RebootNode(SimulatedNode& node);
   void RestoreDisk(SimulatedNode& node, const SimulatedDiskImage& backup);
 
+  // In split_faults.cc.
+  Task<> SplitShards();
+
   // In missing_disk_faults.cc.
   Task<> HideAllFirstDisks();
   Task<> HideDirectory(Daemons nodes, std::string path);

@@ -26,6 +26,7 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.chunks_adopted", " chunks from container "},
     {"branch.snapshot_refused", " rows differ from "},
     {"branch.replica_removed", "removed the replica of shard"},
+    {"branch.splits_adopted", " knows other shard splits "},
     {"branch.gc_epoch_delayed", " is delayed"},
     {"branch.connection_relayed", "relaying through"},
 };

@@ -115,6 +115,8 @@ Task<Status> FaultSchedule::CheckPlannedStop() {
       HIVEFS_CO_TRY(co_await cluster_.router().Call(kControlShard, CheckPlacementRequest{}));
   node.Start();
   context_.EndDisconnection(node.name());
+  // A shard may have reached its split size just before the stop, and then its halves may move.
+  if (placement.map.chunk_shards.size() != expected_map.chunk_shards.size()) co_return Status();
   for (const ShardInfo* shard : placement.map.ListShards()) {
     if (*shard == *expected_map.FindShard(shard->id)) continue;
     context_.ReportViolation(

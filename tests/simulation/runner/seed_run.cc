@@ -61,6 +61,8 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
   if (options.node.memory_bytes < kGiB) options.node.index_memory_bytes = 8 * kKiB;
   options.node.control.gc_interval = random.PickValue<Duration>({50ms, 500ms, 500ms, 3s});
   options.node.control.dead_node_timeout = random.PickValue<Duration>({3s, 30s});
+  // Automatic splits multiply the shards of most pools, which slows a seed.
+  options.node.control.shard_split_bytes = random.PickValue<uint64_t>({0, 0, 0, 16 * kKiB, kGiB});
   options.host.write_wait = random.PickValue<Duration>({200ms, 3s, 30s});
   options.host.memory_bytes = random.PickValue({16 * kMiB, 384 * kMiB});
   if (random.GenerateBool(0.25)) options.levels = {};

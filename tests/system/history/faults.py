@@ -1,13 +1,18 @@
 """Injects recorded faults into a local cluster. Each lasts until its context manager exits."""
 
 import contextlib
+import json
 import os
+import random
 import shutil
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.commands import HIVEFS, run_command
+
+MAX_CHUNK_SHARD_COUNT = 32
 
 
 class FaultInjector:
@@ -17,6 +22,10 @@ class FaultInjector:
         self.hosts = workers.hosts
         self.nodes = [name for name in cluster.list_targets() if name.startswith("node-")]
         self.counts = Counter()
+        # A copy, so that the splits do not change which other faults a seed selects.
+        self._split_random = random.Random()
+        self._split_random.setstate(generator.getstate())
+        self._split_executor, self._split = ThreadPoolExecutor(1), None
 
     @contextlib.contextmanager
     def crash(self, targets, kind="power_cut"):
@@ -136,6 +145,26 @@ class FaultInjector:
         shutil.rmtree(self._cluster.directory / node)
         self.nodes[self.nodes.index(node)] = f"node-{node_count}"
         self.counts["replaced_node"] += 1
+
+    def start_shard_split(self):
+        """Splits a random chunk shard in the background, unless the previous split is running."""
+        if self._split is None or self._split.done():
+            self.wait_for_shard_split()
+            self._split = self._split_executor.submit(self._split_shard)
+
+    def wait_for_shard_split(self):
+        if self._split is not None:
+            self._split.result()
+
+    def _split_shard(self):
+        # Either command fails if other faults leave no quorum, and the second below level 1.
+        listing = self._cluster.run_admin("shard", "list", "--json", check=False)
+        shards = json.loads(listing.stdout)["shards"] if listing.returncode == 0 else []
+        if 0 < len(shards) < MAX_CHUNK_SHARD_COUNT:
+            time.sleep(self._split_random.uniform(0, 0.3))
+            arguments = ("shard", "split", self._split_random.choice(shards)["id"], "--timeout=5s")
+            if self._cluster.run_admin(*arguments, check=False).returncode == 0:
+                self.counts["shard_split"] += 1
 
     def assert_all_running(self):
         states = self._cluster.list_targets()

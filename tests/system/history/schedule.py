@@ -104,6 +104,7 @@ class Schedule:
         targets = self._faults.hosts + self._faults.nodes
         targets = [target for target in targets if target not in excluded_targets]
         self._random.shuffle(targets)
+        self._faults.start_shard_split()
         with contextlib.ExitStack() as faults:
             for target in targets[: self._random.randint(1, 2)]:
                 faults.enter_context(self._pick_fault(target))

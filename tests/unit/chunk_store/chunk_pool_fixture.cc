@@ -45,7 +45,9 @@ void ChunkPoolTest::StartNode(size_t index) {
   options.memory_bytes = options_.memory_bytes;
   options.index_memory_bytes = 32 * kKiB;
   options.capacity_bytes = options_.capacity_bytes;
-  options.control = {.gc_interval = 1000h, .dead_node_timeout = options_.dead_node_timeout};
+  options.control = {.gc_interval = 1000h,
+                     .dead_node_timeout = options_.dead_node_timeout,
+                     .shard_split_bytes = 0};
   for (uint32_t disk = 0; disk < options_.disk_count; ++disk) {
     options.data_directories.push_back(fmt::format("/disk-{}", disk));
   }

@@ -21,7 +21,9 @@ class PlannedStopTest : public OpenFileFixture<SimulationTest> {
              .chunking = {.min_size = 128, .mean_size = 256, .max_size = 1024, .min_hole_size = 64},
              .node = {.data_directories = {"/data"},
                       .memory_bytes = 16 * kMiB,
-                      .control = {.dead_node_timeout = 3s, .planned_stop_timeout = 3min}}}) {
+                      .control = {.dead_node_timeout = 3s,
+                                  .planned_stop_timeout = 3min,
+                                  .shard_split_bytes = 0}}}) {
     CommitFile(0, "/old", old_content_);
     initial_map_ = WaitUntilSafeToStop().map;
     voters_ = initial_map_.chunk_shards[0].nodes;
