@@ -123,7 +123,7 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
   const MetadataStatistics& metadata = status.metadata;
   const uint64_t unused_bytes =
       totals.container_bytes - std::min(totals.container_bytes, totals.stored_bytes);
-  return {
+  std::vector<TableRow> rows{
       {"Logical:",
        fmt::format("{} in {} inodes ({} without holes)", FormatSize(metadata.logical_bytes),
                    metadata.inode_count, FormatSize(metadata.mapped_bytes))},
@@ -143,6 +143,8 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
       {"Held:",
        fmt::format("about {} for hosts' uncommitted writes ({} references at the mean chunk size)",
                    FormatSize(EstimatePreparedBytes(status)), metadata.prepared_reference_count)}};
+  if (totals.unconverted_count != 0) rows.push_back({"Encoding:", DescribeConversion(status)});
+  return rows;
 }
 
 }  // namespace

@@ -299,7 +299,14 @@ Task<Result<AuditFindings>> AuditChunkShard(Environment& environment, ShardRoute
     std::vector<ChunkHash> unindexed_hashes;
     for (auto& [hash, tally] : page.tallies) {
       const uint32_t usable_count = tally.intact_count + tally.temporary_count;
-      if (tally.layout && tally.recount > 0 && findings.IsClean()) {
+      // The caller repeats the request, and this node then has the map with the positions.
+      if (!shard.positions && (tally.layout || router.GetShardMap()->erasure_code)) {
+        co_return MakeError(ErrorCode::kUnavailable, "shard {} has become erasure-coded", shard.id);
+      }
+      // A conversion between the listings must not make a chunk look lost.
+      if (tally.layout && tally.recount > 0 &&
+          (findings.IsClean() ||
+           !CountRecords(GetErasureCode(*map), shard, hash, tally).is_readable)) {
         HIVEFS_CO_TRY(co_await ListRecordsAgain(listings, hash, tally));
       } else if (tally.is_stored && tally.recount > 0 &&
                  (tally.extent_count == 0 || has_other_replicas) &&

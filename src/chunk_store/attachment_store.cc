@@ -209,7 +209,9 @@ void ChunkAttachmentStore::ReleaseCopies(uint64_t log_index) {
 void ChunkAttachmentStore::InstallIfAbsent(const StagedCopy& copy) {
   if (shard_.copies.FindLocation(copy.hash) || shard_.index.GetEntry(copy.hash).size == 0) return;
   shard_.copies.PutLocation(copy.hash, copy.location);
-  if (copy.is_unreadable) shard_.copies.EnqueueRepair(copy.hash);
+  // The chunk may have been converted to fragments since this copy was staged.
+  if (copy.is_unreadable || shard_.index.ReadEntry(copy.hash).layout)
+    shard_.copies.EnqueueRepair(copy.hash);
 }
 
 }  // namespace hivefs

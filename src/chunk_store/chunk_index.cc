@@ -77,6 +77,7 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
     const auto& [hash, size] = chunk.descriptor;
     ChunkIndexEntry entry = ReadEntry(hash);
     is_new.push_back(entry.size == 0);
+    CountUnconvertedChunk(entry, -1);
     if (entry.size == 0) {
       entry.size = size;
       ++summary_.chunk_count;
@@ -87,7 +88,8 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
       }
     }
     SetCondemnedEpoch(entry, 0);
-    SetLayout(entry, chunk.layout);
+    entry.layout = chunk.layout;
+    CountUnconvertedChunk(entry, 1);
     PutEntry(hash, entry);
   }
   if (!candidates.empty() && uncounted_chunk_counts_.size() < kMaxTrackedBatchCount) {
@@ -105,7 +107,9 @@ std::vector<bool> ChunkIndex::IndexRecords(const IndexRecordsCommand& command) {
   for (const StoredChunkHeader& chunk : command.store.chunks) {
     ChunkIndexEntry entry = ReadEntry(chunk.descriptor.hash);
     if (entry.size == 0) continue;
-    SetLayout(entry, chunk.layout);
+    CountUnconvertedChunk(entry, -1);
+    entry.layout = chunk.layout;
+    CountUnconvertedChunk(entry, 1);
     PutEntry(chunk.descriptor.hash, entry);
   }
   SaveSummary();
@@ -226,8 +230,7 @@ Task<Result<CorrectTotalsCommand>> ChunkIndex::PlanTotalsCorrection() const {
     if (entry.size == 0) return;
     --hidden->chunk_count;
     hidden->distinct_bytes -= entry.size;
-    if (hidden->unconverted_count && entry.layout && NeedsConversion(*entry.layout))
-      --*hidden->unconverted_count;
+    if (hidden->unconverted_count && NeedsConversion(entry)) --*hidden->unconverted_count;
     if (entry.condemned_epoch == 0) return;
     --hidden->condemned_count;
     hidden->condemned_bytes -= entry.size;
@@ -263,7 +266,8 @@ void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
     condemned.push_back(hash);
   } else {
     SetCondemnedEpoch(entry, 0);
-    SetLayout(entry, std::nullopt);
+    CountUnconvertedChunk(entry, -1);
+    entry.layout.reset();
     --summary_.chunk_count;
     summary_.distinct_bytes -= std::exchange(entry.size, 0);
     deleted.push_back(hash);
@@ -289,11 +293,8 @@ void ChunkIndex::SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch) {
   }
 }
 
-void ChunkIndex::SetLayout(ChunkIndexEntry& entry, const Extension<ChunkLayout>& layout) {
-  if (!summary_.coding) return;
-  if (entry.layout && NeedsConversion(*entry.layout)) --summary_.coding->unconverted_count;
-  if (layout && NeedsConversion(*layout)) ++summary_.coding->unconverted_count;
-  entry.layout = layout;
+void ChunkIndex::CountUnconvertedChunk(const ChunkIndexEntry& entry, int sign) {
+  if (summary_.coding && NeedsConversion(entry)) summary_.coding->unconverted_count += sign;
 }
 
 std::string ChunkIndex::MakeBatchKey(const CandidateQueue& queue, uint64_t number) const {

@@ -46,10 +46,12 @@ struct ChunkIndexSummary {
   CandidateQueue released;  // Chunks whose count has reached 0, and condemned ones.
   CandidateQueue uploaded;  // Chunks that were stored with count 0.
   uint64_t sweep_end = 1;   // The running sweep takes the batches of `released` before this one.
-  Extension<CodingSummary> coding;
-  Extension<SplitSummary> split;  // Absent until the first NarrowRangeCommand.
+  Extension<CodingSummary> coding;  // From the first IndexRecordsCommand on.
+  Extension<SplitSummary> split;    // Absent until the first NarrowRangeCommand.
 
-  CodingSummary GetCodingSummary() const { return coding.value_or(CodingSummary()); }
+  CodingSummary GetCodingSummary() const {
+    return coding.value_or(CodingSummary{.unconverted_count = chunk_count});
+  }
   bool IsRecounting() const { return swept_epoch < recount_epoch; }
 };
 
@@ -99,7 +101,8 @@ class ChunkIndex {
  private:
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);
   void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
-  void SetLayout(ChunkIndexEntry& entry, const Extension<ChunkLayout>& layout);
+  // `sign` is -1 before a change of the entry's size or layout, and 1 after it.
+  void CountUnconvertedChunk(const ChunkIndexEntry& entry, int sign);
   void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,
                       std::vector<ChunkHash>& deleted);
   std::string MakeBatchKey(const CandidateQueue& queue, uint64_t number) const;

@@ -48,7 +48,7 @@ ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Rep
   handlers_.push_back(endpoint.Serve<UploadRequest>(
       context_.id, std::bind_front(&ChunkUploadService::HandleUpload, &uploads_)));
   handlers_.push_back(endpoint.Serve<ReadChunksRequest>(
-      context_.id, std::bind_front(&CopyReader::HandleRead, &reader_)));
+      context_.id, std::bind_front(&CodedShard::HandleRead, &coded_)));
   ServeRequest(reader_, &CopyReader::HandleLocate);
   ServeRequest(repairer_, &ChunkRepairer::HandleConfirmCopies);
   ServeRequest(*this, &ChunkShard::HandleLookup);
@@ -67,14 +67,12 @@ ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
 std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
   const Result<ChunkCommand> decoded = Decode<ChunkCommand>(command);
   if (!decoded.ok()) return UndecodableCommand{decoded.status()};
-  if (std::holds_alternative<IndexRecordsCommand>(*decoded) && !coded_)
-    return UndecodableCommand{Status(ErrorCode::kCorruption, "the pool has no erasure code")};
   ChunkIndex& index = context_.index;
   const auto batch = context_.copies.BeginBatch();
   std::visit(
       Overloaded{
           [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },
-          [&](const IndexRecordsCommand& records) { coded_->GetStage().ApplyCommand(records); },
+          [&](const IndexRecordsCommand& records) { coded_.GetStage().ApplyCommand(records); },
           [&](const ReviveChunksCommand& revival) { index.ReviveChunks(revival); },
           [&](const StartRecountCommand& start) { index.StartRecount(start); },
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
@@ -108,7 +106,7 @@ Status ChunkShard::VisitNormalizedRows(const SnapshotPart& part, RowVisitor visi
 }
 
 void ChunkShard::StartLeading() {
-  if (coded_) coded_->GetWriter().StartLeading();
+  coded_.GetWriter().StartLeading();
   leader_scope_.Spawn(CompleteSplit());
 }
 
@@ -161,8 +159,9 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .data_loss_count = context_.replica.GetDataLossCount(),
       .loss_scan = context_.loss_scan,
       .is_recounting = summary.IsRecounting(),
-      .unconverted_count = summary.coding ? estimate_total(summary.coding->unconverted_count)
-                                          : Extension<uint64_t>(),
+      .unconverted_count = context_.is_coded
+                               ? estimate_total(summary.GetCodingSummary().unconverted_count)
+                               : Extension<uint64_t>(),
       .is_estimate = is_estimate ? Extension<bool>(true) : std::nullopt};
 }
 
@@ -185,8 +184,12 @@ Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest req
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   LookupChunksReply reply;
   const ChunkIndex& index = context_.index;
-  for (const ChunkHash& hash : request.hashes)
-    reply.entries.push_back(coded_ ? index.ReadEntry(hash) : index.GetEntry(hash));
+  HIVEFS_CO_TRY(context_.CheckMapHasCode());
+  for (const ChunkHash& hash : request.hashes) {
+    ChunkIndexEntry& entry = reply.entries.emplace_back(context_.is_coded ? index.ReadEntry(hash)
+                                                                          : index.GetEntry(hash));
+    entry.layout = context_.GetLayout(entry);
+  }
   co_return reply;
 }
 
@@ -194,6 +197,8 @@ Task<Result<ListChunkIndexReply>> ChunkShard::HandleListIndex(ListChunkIndexRequ
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxListedChunkCount);
   auto entries = co_await context_.index.ListEntries(request.after_hash, max_count);
+  HIVEFS_CO_TRY(context_.CheckMapHasCode());
+  for (auto& [hash, entry] : entries) entry.layout = context_.GetLayout(entry);
   const ChunkIndexSummary& summary = context_.index.GetSummary();
   ListChunkIndexReply reply{.entries = std::move(entries),
                             .delivered_epoch = summary.delivered_epoch,
@@ -211,7 +216,8 @@ Task<Result<ListReplicaRecordsReply>> ChunkShard::HandleListRecords(
 Task<Result<ChunkShardStatistics>> ChunkShard::HandleCollect(CollectChunksRequest request) {
   HIVEFS_CO_TRY(co_await collector_.CollectEpoch(request.epoch));
   // After a restart, a member has staged the records of the last batches again.
-  if (coded_) HIVEFS_CO_TRY(co_await coded_->GetWriter().AdvanceFence(/*covers_all_batches=*/true));
+  if (context_.is_coded)
+    HIVEFS_CO_TRY(co_await coded_.GetWriter().AdvanceFence(/*covers_all_batches=*/true));
   co_return GetStatistics();
 }
 
@@ -246,7 +252,8 @@ Task<> ChunkShard::CatchUpAfterStart() {
 }
 
 Task<> ChunkShard::ReleaseStagedCopies() {
-  return coded_ ? coded_->GetStage().ReleaseFencedRecords() : attachments_.ReleaseAppliedCopies();
+  co_await attachments_.ReleaseAppliedCopies();
+  co_await coded_.GetStage().ReleaseFencedRecords();
 }
 
 Task<> ChunkShard::RunRepairLoop() {
@@ -255,6 +262,7 @@ Task<> ChunkShard::RunRepairLoop() {
     co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
     co_await ReleaseStagedCopies();
+    if (context_.is_coded) coded_.StartLeaderLoop();
     std::ignore = co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
@@ -293,7 +301,8 @@ Task<std::optional<ChunkHash>> ChunkShard::ScrubCopies(std::optional<ChunkHash> 
           context_.node.AddToCounter(&ChunkStoreCounters::scrubbed_bytes,
                                      copy->location.stored_size);
       }
-      if (coded_ && context_.replica.IsLeader()) co_await coded_->GetConverter().ScrubParity(batch);
+      if (context_.is_coded && context_.replica.IsLeader())
+        co_await coded_.GetConverter().ScrubParity(batch);
     }
     if (hashes.size() < page_count) co_return std::nullopt;
     copy_count -= page_count;

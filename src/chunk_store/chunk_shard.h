@@ -73,10 +73,8 @@ class ChunkShard final : public StateMachine {
   ChunkShardContext context_;
   ChunkAttachmentStore attachments_{context_, container_state_->staged};
   CopyReader reader_{context_, attachments_};
-  const std::unique_ptr<CodedShard> coded_ =  // nullptr in a replicated pool.
-      context_.is_coded ? std::make_unique<CodedShard>(context_, container_state_->staged, reader_)
-                        : nullptr;
-  ChunkUploadService uploads_{context_, reader_, coded_.get()};
+  CodedShard coded_{context_, container_state_->staged, reader_};
+  ChunkUploadService uploads_{context_, reader_, coded_};
   CopyAuditor auditor_{context_, reader_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};

@@ -48,13 +48,16 @@ bool LacksIndexedChunk(ChunkShardContext& shard, const ScannedRecord& record) {
     const RecordAssignment assignment = shard.GetAssignment(hash);
     return assignment.Matches(record.location.fragment) && !shard.HoldsRecord(hash, assignment);
   }
-  return !shard.copies.HoldsIndexedChunk(hash) && shard.index.ReadEntry(hash).size != 0;
+  return !record.location.fragment && !shard.copies.HoldsIndexedChunk(hash) &&
+         shard.index.ReadEntry(hash).size != 0;
 }
 
 // True if the index has been lost with all of its replicas, and a file still uses the chunk. An
 // erasure-coded shard leaves such chunks to RecoverOrphanRecords.
-bool IsReferencedButNotStored(const ChunkShardContext& shard, const ChunkIndexEntry& entry) {
-  return !shard.is_coded && entry.size == 0 && entry.reference_count != 0;
+bool IsReferencedButNotStored(const ChunkShardContext& shard, const ScannedRecord& record,
+                              const ChunkIndexEntry& entry) {
+  return !shard.is_coded && !record.location.fragment && entry.size == 0 &&
+         entry.reference_count != 0;
 }
 
 // A leaving replica may never receive a current index, so it offers all of its records to the move.
@@ -75,7 +78,7 @@ Task<Records> SelectNeededRecords(ChunkShardContext& shard, Records records, Evi
       if (shard.copies.FindLocation(record.hash) == record.location) continue;  // Damaged.
       (shard.IsHolder() || shard.is_coded ? needed : surplus).push_back(record);
     } else if (evidence == Evidence::kGarbage &&
-               IsReferencedButNotStored(shard, shard.index.ReadEntry(record.hash))) {
+               IsReferencedButNotStored(shard, record, shard.index.ReadEntry(record.hash))) {
       needed.push_back(record);
     }
   }
@@ -121,7 +124,7 @@ Task<Result<uint64_t>> AdoptBatch(ChunkShardContext& shard, Records records, Evi
       shard.copies.RequestReconciliation();  // Drops unindexed copies if the move is reversed.
       AdoptCopy(shard, record);
       ++adopted_count;
-    } else if (IsReferencedButNotStored(shard, shard.index.ReadEntry(record.hash))) {
+    } else if (IsReferencedButNotStored(shard, record, shard.index.ReadEntry(record.hash))) {
       HIVEFS_CO_TRY(co_await UploadRecord(shard, record, *bytes));
       ++adopted_count;
     }
@@ -152,10 +155,10 @@ Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records rec
   uint64_t adopted_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
     const ScannedRecord& record = records[index];
-    const bool needs_upload = IsReferencedButNotStored(shard, lookup.entries[index]);
+    const bool needs_upload = IsReferencedButNotStored(shard, record, lookup.entries[index]);
     const std::optional<ChunkLocation> location = shard.copies.FindLocation(record.hash);
     const auto is_of_layout = [&layout = lookup.entries[index].layout](const ChunkLocation& copy) {
-      return !layout || IsRecordOfLayout(*layout, copy.fragment);
+      return layout ? IsRecordOfLayout(*layout, copy.fragment) : !copy.fragment;
     };
     if (!is_of_layout(record.location)) continue;
     const bool has_copy =

@@ -181,7 +181,7 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
 }
 
 bool CopyReader::IsCopySentByOtherMember(const ChunkHash& hash, uint32_t avoided_positions) {
-  const Extension<ChunkLayout> layout = shard_.index.ReadEntry(hash).layout;
+  const Extension<ChunkLayout> layout = shard_.FindLayout(hash);
   const auto position = FindPosition(shard_.GetShardInfo(), shard_.node.options.node);
   return layout && position &&
          HasEarlierCopy(GetErasureCode(*shard_.node.router.GetShardMap()), hash, *layout,

@@ -98,7 +98,8 @@ Task<Status> ChunkRepairer::RunPass() {
   refused_bytes_ = 0;
   write_status_ = {};
   if (shard_.copies.GetCountedShard() != shard_.id) co_await shard_.copies.RecountUsage();
-  shard_.RefreshPlacement();
+  if (const Status status = shard_.CheckMapHasCode(); !status.ok())
+    co_return Status(ErrorCode::kTimeout, status.message());
   while ((shard_.copies.NeedsReconciliation() && shard_.CanDropUnindexedCopies()) ||
          (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
@@ -196,8 +197,10 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
           unindexed_hashes.push_back(row.hash);
           return;
         }
-        const auto assignment =
-            entry.layout ? shard_.FindAssignment(row.hash, *entry.layout) : std::nullopt;
+        const Extension<ChunkLayout> layout = shard_.GetLayout(entry);
+        const std::optional<RecordAssignment> assignment =
+            layout ? shard_.FindAssignment(row.hash, *layout)
+                   : RecordAssignment{.has_record = true};
         bool is_correct = assignment && !assignment->has_record;
         if (location_bytes) {
           const auto location = *Decode<ChunkLocation>(*location_bytes);

@@ -71,6 +71,19 @@ void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
   }
 }
 
+Status ChunkShardContext::CheckMapHasCode() {
+  RefreshPlacement();
+  if (is_coded || !index.GetSummary().coding) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "shard {} is erasure-coded, but shard map version {} has no erasure code", id,
+                   map_->version);
+}
+
+Extension<ChunkLayout> ChunkShardContext::GetLayout(const ChunkIndexEntry& entry) {
+  if (!map_) RefreshPlacement();
+  return GetChunkLayout(*map_, entry);
+}
+
 std::optional<RecordAssignment> ChunkShardContext::FindAssignment(const ChunkHash& hash,
                                                                   const ChunkLayout& layout) {
   if (info_ == nullptr) RefreshPlacement();
@@ -80,7 +93,7 @@ std::optional<RecordAssignment> ChunkShardContext::FindAssignment(const ChunkHas
 
 RecordAssignment ChunkShardContext::GetAssignment(const ChunkHash& hash) {
   if (!is_coded) return {.has_record = true};
-  const Extension<ChunkLayout> layout = index.ReadEntry(hash).layout;
+  const Extension<ChunkLayout> layout = FindLayout(hash);
   if (!layout) return {};
   if (const auto assignment = FindAssignment(hash, *layout)) return *assignment;
   const std::optional<ChunkLocation> location = copies.FindLocation(hash);
@@ -149,16 +162,22 @@ void ChunkShardContext::RefreshPlacement() {
   std::ranges::sort(sources);
   if (!std::ranges::includes(source_nodes_, sources)) copies.ResetVerdicts();
   source_nodes_ = std::move(sources);
-  if (is_coded) RefreshPosition();
+  is_coded = map_->erasure_code.has_value();
+  RefreshPosition();
 }
 
 void ChunkShardContext::RefreshPosition() {
   constexpr std::string_view kPositionKey = "p";
   position_ = FindPosition(*info_, node.options.node);
   ShardStore& store = replica.GetLocalStore();
-  if (!position_ || FindStoredValue<uint32_t>(store, kPositionKey) == position_) return;
+  if ((is_coded && !position_) || FindStoredValue<uint32_t>(store, kPositionKey) == position_)
+    return;
   copies.RequestReconciliation();
-  store.Put(kPositionKey, EncodeToString(*position_));
+  if (position_) {
+    store.Put(kPositionKey, EncodeToString(*position_));
+  } else {
+    store.Delete(kPositionKey);
+  }
 }
 
 }  // namespace hivefs

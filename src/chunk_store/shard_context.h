@@ -33,6 +33,13 @@ class ChunkShardContext {
   Status CheckHashes(const std::vector<ChunkHash>& hashes);
   // Records that an indexed chunk has no copy here.
   void HandleAbsentChunk(const ChunkHash& hash);
+  // Fails with kUnavailable if the index has layouts, but this node's map has no erasure code yet.
+  Status CheckMapHasCode();
+  // See GetChunkLayout.
+  Extension<ChunkLayout> GetLayout(const ChunkIndexEntry& entry);
+  Extension<ChunkLayout> FindLayout(const ChunkHash& hash) {
+    return GetLayout(index.ReadEntry(hash));
+  }
   // The record that this replica must have of a chunk with `layout`, in an erasure-coded shard.
   // Returns nullopt if the replica is leaving, and so has no position.
   std::optional<RecordAssignment> FindAssignment(const ChunkHash& hash, const ChunkLayout& layout);
@@ -52,7 +59,7 @@ class ChunkShardContext {
   ChunkNodeContext& node;
   Replica& replica;
   const ShardId id;
-  const bool is_coded;
+  bool is_coded;  // By the map of the last RefreshPlacement.
   ChunkTable table;
   ChunkIndex index;
   CopyTable copies;
@@ -63,7 +70,8 @@ class ChunkShardContext {
   uint64_t adoption_log_index = 0;
 
  private:
-  // Requests a reconciliation if the copies were last compared for another position.
+  // Requests a reconciliation if the copies were last compared for another position, or if the map
+  // has lost its erasure code with an abandoned history.
   void RefreshPosition();
 
   std::shared_ptr<const ShardMap> map_;

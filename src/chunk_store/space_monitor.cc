@@ -1,6 +1,7 @@
 #include "chunk_store/space_monitor.h"
 
 #include "async/wait.h"
+#include "protocol/chunk_layout.h"
 #include "protocol/shard_split.h"
 
 namespace hivefs {
@@ -62,6 +63,14 @@ Task<SpaceLevel> SpaceMonitor::CheckSpace(ShardId shard, uint64_t upload_bytes) 
     level = std::max(level, GetNodeLevel(status));
   }
   co_return level;
+}
+
+bool SpaceMonitor::AllowsConversion(ShardId shard) {
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  return std::ranges::all_of(GetPositions(*map, shard), [this](NodeId node) {
+    const NodeStatus status = statuses_.GetStatus(node);
+    return !status.space || HasSpaceForConversion(*status.space);
+  });
 }
 
 Task<NodeStatus> SpaceMonitor::WaitForReport(NodeId node, NodeStatus status, bool is_upload) {

@@ -17,6 +17,8 @@ class SpaceMonitor {
   // Returns the worst level among the nodes of `shard`, which are about to store `upload_bytes`.
   // Callable from any loop.
   Task<SpaceLevel> CheckSpace(ShardId shard, uint64_t upload_bytes);
+  // True if the cached report of each node of `shard` satisfies HasSpaceForConversion.
+  bool AllowsConversion(ShardId shard);
 
  private:
   Task<NodeStatus> WaitForReport(NodeId node, NodeStatus status, bool is_upload);

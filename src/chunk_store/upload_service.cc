@@ -56,7 +56,7 @@ Result<std::vector<ContainerRecord>> VerifyUploadedChunks(std::vector<EncodedChu
 }  // namespace
 
 ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader,
-                                       CodedShard* coded)
+                                       CodedShard& coded)
     : shard_(shard), reader_(reader), coded_(coded) {}
 
 Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
@@ -104,6 +104,7 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
     const std::vector<ChunkHash>& hashes) {
   std::vector<OfferAnswer> answers(hashes.size(), OfferAnswer::kMissing);
   while (true) {
+    HIVEFS_CO_TRY(shard_.CheckMapHasCode());
     ReviveChunksCommand revival;
     for (size_t index = 0; index < hashes.size(); ++index) {
       if (answers[index] == OfferAnswer::kStored) continue;
@@ -127,7 +128,7 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
 Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
                                                   const std::vector<ChunkHash>& hashes,
                                                   std::vector<OfferAnswer>& answers) {
-  if (coded_ != nullptr || holders_.CountCompletePeers() > 0) co_return Status();
+  if (shard_.is_coded || holders_.CountCompletePeers() > 0) co_return Status();
   std::vector<ChunkHash> stored;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (answers[index] == OfferAnswer::kStored) stored.push_back(hashes[index]);
@@ -143,7 +144,7 @@ Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
 Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& hashes,
                                                bool has_no_bytes,
                                                std::vector<OfferAnswer>& answers) {
-  if (coded_ != nullptr) co_await coded_->GetOfferChecker().CheckIndexedChunks(hashes, answers);
+  if (shard_.is_coded) co_await coded_.GetOfferChecker().CheckIndexedChunks(hashes, answers);
   std::vector<ChunkHash> absent;
   std::vector<size_t> absent_indexes;
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -161,7 +162,7 @@ Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& has
       if (checks[index].ok()) answer = OfferAnswer::kStored;
       if (checks[index].code() == ErrorCode::kCorruption) answer = OfferAnswer::kLost;
     }
-  } else if (coded_ == nullptr && shard_.copies.IsSparse() && !shard_.IsHolder()) {
+  } else if (!shard_.is_coded && shard_.copies.IsSparse() && !shard_.IsHolder()) {
     const std::vector<bool> is_confirmed =
         co_await shard_.ConfirmHolderCopies(std::move(absent), /*needs_all_holders=*/false,
                                             /*verifies_copies=*/holders_.CountCompletePeers() < 2);
@@ -278,7 +279,7 @@ Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller,
   const TimePoint start_time = GetTime();
   Duration deferral{};
   // A coded chunk can need its bytes again although the leader has its own record.
-  for (bool needs_bytes = false; !records.empty(); needs_bytes = coded_ != nullptr) {
+  for (bool needs_bytes = false; !records.empty(); needs_bytes = shard_.is_coded) {
     // A chunk that is stored, or part of an older entry, needs only the linearizable check.
     std::vector<ContainerRecord> duplicates;
     std::vector<ChunkHash> duplicate_hashes;
@@ -315,14 +316,16 @@ Task<Result<Duration>> ChunkUploadService::StoreRecords(const Identity& caller,
 }
 
 Task<Status> ChunkUploadService::CommitBatch(StoreChunksCommand command, BufferList chunk_bytes) {
-  if (coded_ != nullptr) {
-    co_return co_await coded_->GetWriter().CommitBatch(std::move(command), std::move(chunk_bytes),
-                                                       /*is_conversion=*/false);
-  }
-  while (shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
+  while (!shard_.is_coded && shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
     co_await SleepFor(kUnwritablePollInterval);
   }
-  co_await pacer_.AdmitEntry(GetTotalSize(chunk_bytes), chunk_bytes.size());
+  if (!shard_.is_coded) co_await pacer_.AdmitEntry(GetTotalSize(chunk_bytes), chunk_bytes.size());
+  // No StoreChunksCommand may follow an IndexRecordsCommand, so no wait follows this check.
+  HIVEFS_CO_TRY(shard_.CheckMapHasCode());
+  if (shard_.is_coded) {
+    co_return co_await coded_.GetWriter().CommitBatch(std::move(command), std::move(chunk_bytes),
+                                                      /*is_conversion=*/false);
+  }
   co_return co_await shard_.ProposeCommand(std::move(command), std::move(chunk_bytes));
 }
 

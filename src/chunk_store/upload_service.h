@@ -15,8 +15,7 @@ namespace hivefs {
 // The leader's handling of Offer and Upload for one shard.
 class ChunkUploadService {
  public:
-  // `coded` is nullptr in a replicated pool.
-  ChunkUploadService(ChunkShardContext& shard, CopyReader& reader, CodedShard* coded);
+  ChunkUploadService(ChunkShardContext& shard, CopyReader& reader, CodedShard& coded);
 
   Task<Result<OfferReply>> HandleOffer(const Identity& caller, OfferRequest request);
   Task<Result<UploadReply>> HandleUpload(const Identity& caller, UploadRequest request);
@@ -42,7 +41,7 @@ class ChunkUploadService {
 
   ChunkShardContext& shard_;
   CopyReader& reader_;
-  CodedShard* const coded_;
+  CodedShard& coded_;
   HolderMonitor holders_{shard_};
   UploadClaims claims_;
   ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};

@@ -58,7 +58,7 @@ class ControlShard final : public StateMachine {
  private:
   void ServeRequests() {
     ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, SplitShardRequest,
-                  CheckPlacementRequest>(
+                  CheckPlacementRequest, SetErasureCodeRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RevokeCredentialsRequest>([this](auto request) {
       if (request.includes_present.value_or(false))

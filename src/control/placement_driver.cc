@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/code_change.h"
 #include "control/pool_layout.h"
 #include "io/credential_generation.h"
 #include "protocol/shard_map_validation.h"
@@ -179,6 +180,14 @@ Task<Result<CheckPlacementReply>> PlacementDriver::HandleRequest(
   }
   const auto map = router_.GetShardMap();
   co_return CheckPlacementReply{*map, settled_map_version_ == map->version, blocked_moves_};
+}
+
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(SetErasureCodeRequest request) {
+  HIVEFS_CO_TRY(co_await HandleRequest(CheckPlacementRequest{}));
+  ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap(
+      [&](ShardMap& next_map) { return SetErasureCode(request.code, reports_, next_map); }));
+  SendMapToNodes(map);
+  co_return map;
 }
 
 Task<> PlacementDriver::RunRounds() {

@@ -13,6 +13,7 @@
 #include "control/slow_node_detector.h"
 #include "control/split_planner.h"
 #include "control/stop_marks.h"
+#include "protocol/chunk_records.h"
 #include "protocol/shard_admin.h"
 
 namespace hivefs {
@@ -31,6 +32,7 @@ class PlacementDriver {
   Task<Result<ShardMap>> HandleRequest(RevokeCredentialsRequest request);
   Task<Result<ShardMap>> HandleRequest(SplitShardRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
+  Task<Result<ShardMap>> HandleRequest(SetErasureCodeRequest request);
   // As of the last round.
   bool HasForkedReplicas() const;
   bool HasNearlyFullNode() const {

@@ -3,6 +3,7 @@
 #include "config/config.h"
 #include "control/placer.h"
 #include "io/credentials.h"
+#include "protocol/chunk_layout.h"
 
 namespace hivefs {
 namespace {
@@ -42,13 +43,7 @@ Status CheckLayout(const PoolLayout& layout) {
                      "lower --replicas",
                      layout.replica_count, layout.nodes.size());
   }
-  if (const auto& code = layout.erasure_code;
-      code && code->GetFragmentCount() > layout.nodes.size()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the erasure code {}+{} needs at least {} nodes, but the pool has {}",
-                     code->data_count, code->parity_count, code->GetFragmentCount(),
-                     layout.nodes.size());
-  }
+  if (layout.erasure_code) HIVEFS_TRY(CheckErasureCode(*layout.erasure_code, layout.nodes));
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
     HIVEFS_TRY(CheckNewNode(layout.nodes[index], std::span(layout.nodes).first(index)));
   }

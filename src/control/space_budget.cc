@@ -12,6 +12,12 @@ int64_t GetReplicaBytes(const ChunkShardStatistics& replica) {
   return static_cast<int64_t>(GetLiveBytes(replica));
 }
 
+// True for a complete replica of a shard whose members differ in size, because only some of them
+// have the whole copies that await their conversion.
+bool IsUnevenReplica(const ChunkShardStatistics& replica) {
+  return replica.is_complete && replica.unconverted_count.value_or(0) != 0;
+}
+
 uint64_t CountRepairableChunks(const ChunkShardStatistics& replica) {
   return replica.repair_count - replica.unrepairable_count;
 }
@@ -32,7 +38,13 @@ void SpaceBudget::AddNode(NodeId node, const ChunkNodeStatistics& statistics) {
   for (const ChunkShardStatistics& replica : statistics.shards) {
     budget.replicas[replica.shard] = replica;
     int64_t& shard_bytes = shard_bytes_[replica.shard];
-    shard_bytes = std::max(shard_bytes, GetReplicaBytes(replica));
+    if (IsUnevenReplica(replica)) {
+      auto& [sum, count] = uneven_replica_bytes_[replica.shard];
+      sum += GetReplicaBytes(replica);
+      shard_bytes = sum / ++count;
+    } else if (!uneven_replica_bytes_.contains(replica.shard)) {
+      shard_bytes = std::max(shard_bytes, GetReplicaBytes(replica));
+    }
     max_shard_bytes_ = std::max(max_shard_bytes_, shard_bytes);
   }
 }
@@ -103,6 +115,7 @@ int64_t SpaceBudget::GetMissingBytes(const NodeBudget& node, ShardId shard) cons
     return shard_bytes;
   }
   const ChunkShardStatistics& replica = entry->second;
+  if (IsUnevenReplica(replica)) return 0;
   const uint64_t mean_bytes = shard_bytes / std::max<uint64_t>(replica.chunk_count, 1);
   return std::max(shard_bytes - GetReplicaBytes(replica),
                   static_cast<int64_t>(mean_bytes * CountRepairableChunks(replica)));

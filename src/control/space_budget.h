@@ -49,7 +49,9 @@ class SpaceBudget {
   int64_t GetMissingBytes(const NodeBudget& node, ShardId shard) const;
 
   std::map<NodeId, NodeBudget> nodes_;
-  std::map<ShardId, int64_t> shard_bytes_;  // Of each shard's largest replica.
+  // The size of each shard's largest replica, or the mean of its `uneven_replica_bytes_`.
+  std::map<ShardId, int64_t> shard_bytes_;
+  std::map<ShardId, std::pair<int64_t, int64_t>> uneven_replica_bytes_;  // Their sum and count.
   int64_t max_shard_bytes_ = 0;
 };
 

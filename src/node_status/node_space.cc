@@ -32,6 +32,10 @@ bool IsNearlyFull(const ChunkSpace& space) {
   return space.available_bytes < space.capacity_bytes / 100 * kLowSpacePercent;
 }
 
+bool HasSpaceForConversion(const ChunkSpace& space) {
+  return space.available_bytes > space.capacity_bytes / 100;
+}
+
 ChunkSpace GetChunkSpace(const ChunkNodeStatistics& statistics) {
   const uint64_t limit =
       statistics.capacity_bytes - GetCompactionReserve(statistics.capacity_bytes);

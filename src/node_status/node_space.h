@@ -27,6 +27,8 @@ uint64_t GetWritableBytes(uint64_t capacity_bytes);
 SpaceLevel GetSpaceLevel(const ChunkSpace& space);
 // True below kLowSpacePercent of the capacity.
 bool IsNearlyFull(const ChunkSpace& space);
+// A conversion to fragments leaves 1% of the capacity available, so that it causes no ENOSPC.
+bool HasSpaceForConversion(const ChunkSpace& space);
 ChunkSpace GetChunkSpace(const ChunkNodeStatistics& statistics);
 // The size of the records that a replica holds, with their headers.
 uint64_t GetLiveBytes(const ChunkShardStatistics& replica);

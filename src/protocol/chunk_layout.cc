@@ -4,8 +4,24 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 namespace hivefs {
+namespace {
+
+Status CheckFragmentCounts(ErasureCode code) {
+  if (code.parity_count == 0 || code.parity_count > kMaxParityCount ||
+      code.data_count <= code.parity_count ||
+      code.data_count > kMaxFragmentCount - code.parity_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the erasure code is {}; M must be from 1 to {}, K greater than M, and K+M at "
+                     "most {}",
+                     FormatErasureCode(code), kMaxParityCount, kMaxFragmentCount);
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<ErasureCode> ParseErasureCode(std::string_view text) {
   const size_t separator = text.find('+');
@@ -22,19 +38,39 @@ Result<ErasureCode> ParseErasureCode(std::string_view text) {
                      "fragments, such as 4+2",
                      text);
   }
-  if (code.parity_count == 0 || code.parity_count > kMaxParityCount ||
-      code.data_count <= code.parity_count ||
-      code.data_count > kMaxFragmentCount - code.parity_count) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the erasure code is {}; M must be from 1 to {}, K greater than M, and K+M at "
-                     "most {}",
-                     FormatErasureCode(code), kMaxParityCount, kMaxFragmentCount);
-  }
+  HIVEFS_TRY(CheckFragmentCounts(code));
   return code;
 }
 
 std::string FormatErasureCode(ErasureCode code) {
   return fmt::format("{}+{}", code.data_count, code.parity_count);
+}
+
+Status CheckErasureCode(ErasureCode code, std::span<const NodeInfo> nodes) {
+  HIVEFS_TRY(CheckFragmentCounts(code));
+  const uint32_t fragment_count = code.GetFragmentCount();
+  if (nodes.size() < fragment_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the erasure code {} needs at least {} nodes, but the pool has {}; add nodes, "
+                     "or choose a smaller code",
+                     FormatErasureCode(code), fragment_count, nodes.size());
+  }
+  // The loss of a rack must cost no more than the parity. A node with no rack is a rack of its own.
+  std::map<std::string, uint32_t> rack_sizes;
+  uint32_t placeable_count = 0;
+  for (const NodeInfo& node : nodes) {
+    if (node.rack.empty() || ++rack_sizes[node.rack] <= code.parity_count) ++placeable_count;
+  }
+  if (placeable_count < fragment_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the erasure code {} needs {} nodes in at least {} racks, with at most {} of "
+                     "them in one rack, but the pool's {} racks offer {}; add racks, or name no "
+                     "racks if the pool need not survive the loss of one",
+                     FormatErasureCode(code), fragment_count,
+                     (fragment_count + code.parity_count - 1) / code.parity_count,
+                     code.parity_count, rack_sizes.size(), placeable_count);
+  }
+  return {};
 }
 
 std::span<const NodeId> GetPositions(const ShardMap& map, ShardId shard) {
@@ -48,6 +84,13 @@ std::optional<uint32_t> FindPosition(const ShardInfo& shard, NodeId node) {
   const auto member = std::ranges::find(*shard.positions, node);
   if (member == shard.positions->end()) return std::nullopt;
   return static_cast<uint32_t>(member - shard.positions->begin());
+}
+
+Extension<ChunkLayout> GetChunkLayout(const ShardMap& map, const ChunkIndexEntry& entry) {
+  if (entry.layout || entry.size == 0 || !map.erasure_code) return entry.layout;
+  const uint32_t copy_count = std::min(map.replica_count, map.erasure_code->GetFragmentCount());
+  return ChunkLayout{.copy_positions = (1U << copy_count) - 1,
+                     .encoding = {.stored_size = entry.size}};
 }
 
 uint32_t GetFragmentIndex(ErasureCode code, const ChunkHash& hash, uint32_t position) {

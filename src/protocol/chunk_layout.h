@@ -22,6 +22,9 @@ inline constexpr uint32_t kMinCodedChunkSize = 2 * kKiB;
 // Parses "K+M". Fails for a code whose shards would lose their Raft majority with M nodes.
 Result<ErasureCode> ParseErasureCode(std::string_view text);
 std::string FormatErasureCode(ErasureCode code);
+// Fails for a code that ParseErasureCode refuses, and if `nodes` are too few or in too few racks
+// for it. The error names the minimum.
+Status CheckErasureCode(ErasureCode code, std::span<const NodeInfo> nodes);
 
 // Whole copies tolerate as many failures as fragments, and any `data_count` positions include one.
 constexpr uint32_t GetCopyCount(ErasureCode code) { return code.parity_count + 1; }
@@ -33,6 +36,12 @@ constexpr bool HasPosition(uint32_t positions, uint32_t position) {
 // True if the chunk has whole copies only because a member was unusable when it was stored.
 constexpr bool NeedsConversion(const ChunkLayout& layout) {
   return layout.copy_positions != 0 && layout.encoding.stored_size >= kMinCodedChunkSize;
+}
+
+// For an entry of an erasure-coded shard. A stored chunk has no layout if it was stored before the
+// pool got its code.
+inline bool NeedsConversion(const ChunkIndexEntry& entry) {
+  return entry.size != 0 && (!entry.layout || NeedsConversion(*entry.layout));
 }
 
 // True if no read or write should wait for `node`.
@@ -47,6 +56,11 @@ inline ErasureCode GetErasureCode(const ShardMap& map) {
 std::span<const NodeId> GetPositions(const ShardMap& map, ShardId shard);
 // Returns nullopt for a leaving node, and in a replicated shard.
 std::optional<uint32_t> FindPosition(const ShardInfo& shard, NodeId node);
+
+// Returns the layout of `entry`. If the pool got its code after the chunk was stored, that is whole
+// copies at the first `replica_count` positions, which were the holders, and its encoding has only
+// the uncompressed size. Absent for a chunk that is not stored, and in a replicated pool.
+Extension<ChunkLayout> GetChunkLayout(const ShardMap& map, const ChunkIndexEntry& entry);
 
 // The hash rotates the fragments over the positions, so that all members serve data fragments.
 uint32_t GetFragmentIndex(ErasureCode code, const ChunkHash& hash, uint32_t position);

@@ -1,11 +1,12 @@
 #pragma once
 
-// The requests that only erasure-coded chunk shards serve.
+// The requests that concern only erasure-coded chunk shards.
 
 #include <string>
 #include <vector>
 
 #include "protocol/chunk.h"
+#include "protocol/shard_map.h"
 
 namespace hivefs {
 
@@ -54,6 +55,17 @@ struct ConvertChunksRequest {
   static constexpr Method kMethod{
       .name = "chunk.Convert", .allowed_roles = kAdminRoles, .min_level = kLevel1};
   using Reply = ConvertChunksReply;
+};
+
+// To the control leader. It gives a replicated pool `code`, and each chunk shard its positions. The
+// shards' leaders then convert the stored chunks. It has no effect if the pool has that code, and
+// fails with kConflict while a node is silent or a chunk shard is moving.
+struct SetErasureCodeRequest {
+  static constexpr Method kMethod{
+      .name = "control.SetErasureCode", .allowed_roles = kAdminRoles, .min_level = kLevel1};
+  using Reply = ShardMap;
+
+  ErasureCode code;
 };
 
 }  // namespace hivefs

@@ -97,8 +97,8 @@ struct ShardMap {
   // A level 0 node or administrator would drop an extension and keep the map's version. So this
   // extension and all others, also those of the nested types, are absent below node level 1.
   Extension<FeatureLevels> levels;
-  // If it is set, every chunk shard has `positions`, and `replica_count` applies to the chunks that
-  // are stored as whole copies.
+  // If it is set, every chunk shard has `positions`, and `replica_count` applies only to metadata
+  // and to the chunks that were stored before: see GetChunkLayout. It is set at most once.
   Extension<ErasureCode> erasure_code;
 
   FeatureLevels GetLevels() const { return levels.value_or(FeatureLevels{}); }

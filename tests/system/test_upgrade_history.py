@@ -72,3 +72,30 @@ def test_promises_hold_through_an_upgrade_a_downgrade_and_the_finish(
     assert cluster.get_levels() == (1, 1)
     schedule.run_node_faults(1)
     assert_promises_hold(audit)
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_while_a_pool_of_the_previous_release_is_converted(
+    start_cluster, tmp_path, request
+):
+    """Two of the three hosts keep running the previous release."""
+    options = CLUSTER_OPTIONS[0] | {"nodes": 7, "replicas": 3}
+    cluster = start_previous_cluster(
+        start_cluster, hosts=3, fault_injection=True, gc_interval="300ms", **options
+    )
+    audit = Audit(cluster, tmp_path / "history", request.config.getoption("fault_seed"))
+    request.addfinalizer(audit.workers.kill_all)
+    audit.start_load()
+    schedule = Schedule(audit)
+    restart_with(audit, HIVEFS, [*cluster.nodes, "host-0"])
+    cluster.run_admin("upgrade", "finish")
+
+    command = ("pool", "set", "--erasure-code=4+2", "--experimental")
+    cluster.run_admin(*command, "--no-wait")
+    with audit.faults.crash(cluster.nodes):
+        pass
+    schedule.run_node_faults(3)
+    cluster.run_admin(*command)
+    schedule.run_node_faults(1)
+    assert cluster.get_status()["erasure_code"] == "4+2"
+    assert_promises_hold(audit)

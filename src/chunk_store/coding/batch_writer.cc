@@ -49,6 +49,8 @@ Task<Result<bool>> BatchWriter::AttemptBatch(IndexRecordsCommand& command,
                                              const BufferList& chunk_bytes) {
   const std::shared_ptr<const ShardMap> map = shard_.node.router.GetShardMap();
   const ErasureCode code = GetErasureCode(*map);
+  if (!map->erasure_code)  // Only an accepted data loss can undo the pool's conversion.
+    co_return Status(ErrorCode::kUnavailable, "the shard map has lost its erasure code");
   MemberStates states = members_.GetMemberStates(*map);
   if (command.is_conversion) states.usable_positions = states.responsive_positions;
   if (std::cmp_less(std::popcount(states.responsive_positions), GetCopyCount(code))) {

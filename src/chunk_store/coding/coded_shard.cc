@@ -16,7 +16,45 @@ CodedShard::CodedShard(ChunkShardContext& shard, StagedCopyMap& staged, CopyRead
   handlers_.push_back(endpoint.Serve<ConvertChunksRequest>(
       shard_.id,
       [this](const Identity& /*caller*/, ConvertChunksRequest) { return HandleConvert(); }));
-  scope_.Spawn(RunLeaderLoop());
+}
+
+void CodedShard::StartLeaderLoop() {
+  if (scope_.size() == 0) scope_.Spawn(RunLeaderLoop());
+}
+
+Task<Result<ReadChunksReply>> CodedShard::HandleRead(const Identity& caller,
+                                                     ReadChunksRequest request) {
+  const bool is_passed_through =
+      request.avoided_positions || caller.role == Role::kNode || !shard_.index.GetSummary().coding;
+  return is_passed_through ? reader_.HandleRead(caller, std::move(request))
+                           : ReadWholeChunks(caller, std::move(request));
+}
+
+Task<Result<ReadChunksReply>> CodedShard::ReadWholeChunks(const Identity& caller,
+                                                          ReadChunksRequest request) {
+  constexpr Duration kDecodingReadTimeout = 10s;
+  ReadChunksReply reply = HIVEFS_CO_TRY(co_await reader_.HandleRead(caller, std::move(request)));
+  std::vector<ChunkHash> hashes;
+  uint64_t byte_count = 0;
+  size_t chunk_count = 0;
+  for (; chunk_count < reply.chunks.size() && byte_count + kMaxChunkSize <= kMaxRequestChunkBytes;
+       ++chunk_count) {
+    const EncodedChunk& record = reply.chunks[chunk_count];
+    byte_count += record.descriptor.size;
+    if (record.fragment) hashes.push_back(record.descriptor.hash);
+  }
+  reply.chunks.resize(chunk_count);
+  std::vector<Result<EncodedChunk>> chunks =
+      co_await fetcher_.ReadEncodedChunks(std::move(hashes), GetTime() + kDecodingReadTimeout);
+  for (auto chunk = chunks.begin(); EncodedChunk & record : reply.chunks) {
+    if (!record.fragment) continue;
+    // An empty chunk would count towards EIO, although a silent member may have a fragment.
+    if (!chunk->ok() && chunk->status().code() != ErrorCode::kCorruption)
+      co_return Status(ErrorCode::kUnavailable, chunk->status().message());
+    record = chunk->ok() ? *std::move(*chunk) : EncodedChunk();
+    ++chunk;
+  }
+  co_return reply;
 }
 
 Task<Result<ReadChunksReply>> CodedShard::HandleGather(const Identity& caller,
@@ -55,6 +93,9 @@ Task<Result<ReadChunksReply>> CodedShard::HandleGather(const Identity& caller,
 
 Task<Result<ConvertChunksReply>> CodedShard::HandleConvert() {
   HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
+  shard_.RefreshPlacement();
+  if (!shard_.is_coded)
+    co_return MakeError(ErrorCode::kUnavailable, "shard {} has no erasure code so far", shard_.id);
   const Status status = co_await converter_.ConvertUrgently();
   HIVEFS_CO_TRY(co_await writer_.AdvanceFence(/*covers_all_batches=*/true));
   HIVEFS_CO_TRY(shard_.replica.CheckLeader());
@@ -65,7 +106,7 @@ Task<> CodedShard::RunLeaderLoop() {
   constexpr Duration kLeaderLoopInterval = 1s;
   while (true) {
     co_await SleepFor(kLeaderLoopInterval);
-    if (!shard_.replica.IsLeader()) continue;
+    if (!shard_.replica.IsLeader() || !shard_.is_coded) continue;
     std::ignore = co_await writer_.AdvanceFence(/*covers_all_batches=*/false);
     co_await converter_.ConvertInBackground();
   }

@@ -9,7 +9,8 @@
 
 namespace hivefs {
 
-// The components that only the replica of an erasure-coded shard has: docs/erasure-coding.md.
+// The components that only the replica of an erasure-coded shard uses: docs/erasure-coding.md. A
+// replicated shard has them too, because its pool can get a code at any time.
 class CodedShard {
  public:
   CodedShard(ChunkShardContext& shard, StagedCopyMap& staged, CopyReader& reader);
@@ -18,8 +19,13 @@ class CodedShard {
   BatchWriter& GetWriter() { return writer_; }
   OfferChecker& GetOfferChecker() { return offer_checker_; }
   ChunkConverter& GetConverter() { return converter_; }
+  // Starts the leader's background work, unless it is running.
+  void StartLeaderLoop();
+  // As CopyReader::HandleRead, but a host that does not know the erasure code gets whole chunks.
+  Task<Result<ReadChunksReply>> HandleRead(const Identity& caller, ReadChunksRequest request);
 
  private:
+  Task<Result<ReadChunksReply>> ReadWholeChunks(const Identity& caller, ReadChunksRequest request);
   Task<Result<ReadChunksReply>> HandleGather(const Identity& caller, GatherRecordsRequest request);
   Task<Result<ConvertChunksReply>> HandleConvert();
   Task<> RunLeaderLoop();
@@ -31,6 +37,7 @@ class CodedShard {
   BatchWriter writer_{shard_, members_};
   OfferChecker offer_checker_{shard_, members_};
   ChunkConverter converter_{shard_, members_, writer_};
+  ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
   TaskScope scope_;
 };

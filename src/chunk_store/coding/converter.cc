@@ -32,34 +32,36 @@ Task<> ChunkConverter::ConvertInBackground() {
     co_return;
   }
   const TimePoint start_time = GetTime();
-  std::ignore = co_await RunPass();
-  next_pass_time_ = GetTime() + std::clamp(kConversionPauseFactor * (GetTime() - start_time),
-                                           kMinConversionPause, kMaxConversionPause);
+  const Status status = co_await RunPass(background_cursor_);
+  // A pass that has failed continues at its cursor, and so repeats no scan.
+  const Duration pause = status.ok() ? kConversionPauseFactor * (GetTime() - start_time) : 0s;
+  next_pass_time_ = GetTime() + std::clamp(pause, kMinConversionPause, kMaxConversionPause);
 }
 
 Task<Status> ChunkConverter::ConvertUrgently() {
   ++urgent_pass_count_;
   const absl::Cleanup end_urgency = [this] { --urgent_pass_count_; };
-  Status status = co_await RunPass();
+  std::optional<ChunkHash> cursor;
+  Status status = co_await RunPass(cursor);
   for (const TimePoint deadline = GetTime() + kUrgentConversionTimeout;
        status.code() == ErrorCode::kUnavailable && GetTime() < deadline;) {
     co_await SleepFor(kUrgentConversionRetryInterval);
-    status = co_await RunPass();
+    status = co_await RunPass(cursor);
   }
   co_return status;
 }
 
-Task<Status> ChunkConverter::RunPass() {
+Task<Status> ChunkConverter::RunPass(std::optional<ChunkHash>& cursor) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
-  for (std::optional<ChunkHash> cursor; GetUnconvertedCount() > 0;) {
+  while (GetUnconvertedCount() > 0) {
     HIVEFS_CO_TRY(shard_.replica.CheckLeader());
     const auto entries = co_await shard_.index.ListEntries(cursor, kConversionScanCount);
     std::vector<ChunkHash> hashes;
     uint64_t byte_count = 0;
     for (const auto& [hash, entry] : entries) {
-      if (!entry.layout || !NeedsConversion(*entry.layout) || entry.condemned_epoch != 0) continue;
+      if (!NeedsConversion(entry) || entry.condemned_epoch != 0) continue;
       hashes.push_back(hash);
-      byte_count += entry.layout->encoding.stored_size;
+      byte_count += entry.layout ? entry.layout->encoding.stored_size : entry.size;
       if (byte_count < kConversionBatchBytes) continue;
       HIVEFS_CO_TRY(co_await ConvertChunks(std::exchange(hashes, {})));
       byte_count = 0;
@@ -69,6 +71,7 @@ Task<Status> ChunkConverter::RunPass() {
     cursor = entries.back().first;
     co_await YieldToLoop();
   }
+  cursor.reset();
   co_return Status();
 }
 
@@ -81,7 +84,7 @@ Task<Status> ChunkConverter::ConvertChunks(std::vector<ChunkHash> hashes) {
   }
   // The fragments add to the used space until compaction has removed the copies.
   const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, kConversionBatchBytes);
-  if (level != SpaceLevel::kAvailable) {
+  if (level != SpaceLevel::kAvailable || !shard_.node.space.AllowsConversion(shard_.id)) {
     co_return MakeError(ErrorCode::kNoSpace,
                         "no space to encode {} chunks; delete files, or add disks or nodes",
                         GetUnconvertedCount());

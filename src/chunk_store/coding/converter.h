@@ -8,7 +8,7 @@
 namespace hivefs {
 
 // On the leader, stores indexed chunks again as fragments: those that got whole copies while a
-// member was unusable, and those with a wrong fragment.
+// member was unusable or before the pool had its code, and those with a wrong fragment.
 class ChunkConverter {
  public:
   ChunkConverter(ChunkShardContext& shard, MemberMonitor& members, BatchWriter& writer)
@@ -25,7 +25,8 @@ class ChunkConverter {
 
  private:
   uint64_t GetUnconvertedCount() const;
-  Task<Status> RunPass();
+  // Converts the chunks after `cursor`. It advances `cursor`, and resets it at the end.
+  Task<Status> RunPass(std::optional<ChunkHash>& cursor);
   Task<Status> ConvertChunks(std::vector<ChunkHash> hashes);
   Task<Status> StoreFragments(std::vector<EncodedChunk> copies);
 
@@ -35,6 +36,7 @@ class ChunkConverter {
   ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
+  std::optional<ChunkHash> background_cursor_;
   TimePoint next_pass_time_;
 };
 

@@ -13,7 +13,12 @@ Task<> OfferChecker::CheckIndexedChunks(const std::vector<ChunkHash>& hashes,
   const uint32_t data_count = GetErasureCode(*map).data_count;
   const bool is_complete = shard_.IsHolder() && shard_.copies.HoldsAllIndexedChunks();
   // Any data_count + 1 positions have that many fragments of a chunk, or two of its copies.
-  if (holders_.CountCompletePeers() + (is_complete ? 1 : 0) > data_count) {
+  // A chunk from before the pool had its code can have fewer copies, which takes more positions.
+  const uint32_t copy_count = GetCopyCount(GetErasureCode(*map));
+  const uint32_t lacking_count = shard_.index.GetSummary().GetCodingSummary().unconverted_count == 0
+                                     ? 0
+                                     : copy_count - std::min(copy_count, map->replica_count);
+  if (holders_.CountCompletePeers() + (is_complete ? 1 : 0) > data_count + lacking_count) {
     std::ranges::replace(answers, OfferAnswer::kRepairing, OfferAnswer::kStored);
     co_return;
   }
@@ -31,7 +36,7 @@ Task<> OfferChecker::ConfirmChunks(const std::vector<ChunkHash>& hashes, uint32_
   std::vector<RecordQuorum> quorums;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (answers[index] != OfferAnswer::kRepairing) continue;
-    const Extension<ChunkLayout> layout = shard_.index.ReadEntry(hashes[index]).layout;
+    const Extension<ChunkLayout> layout = shard_.FindLayout(hashes[index]);
     if (!layout) continue;  // Deleted meanwhile.
     indexes.push_back(index);
     quorums.push_back({hashes[index], CountRequiredRecords(code, *layout) + spare_count});

@@ -32,7 +32,7 @@ Task<std::set<ChunkHash>> SelectOrphanHashes(ChunkShardContext& shard,
   std::set<ChunkHash> hashes;
   std::vector<RecordQuorum> quorums;
   for (auto entry = entries.begin(); const ScannedRecord& record : records) {
-    const Extension<ChunkLayout>& layout = entry->layout;
+    const Extension<ChunkLayout> layout = shard.GetLayout(*entry);
     if (!layout && entry->reference_count != 0) hashes.insert(record.hash);
     ++entry;
     if (!layout) continue;
@@ -49,6 +49,20 @@ Task<std::set<ChunkHash>> SelectOrphanHashes(ChunkShardContext& shard,
   co_return hashes;
 }
 
+// The members confirm no record of a chunk that GC has deleted since its entry was read. Storing
+// that chunk again would leave garbage, and its fragments would keep their container.
+Task<Status> OmitDeletedChunks(ChunkShardContext& shard, std::set<ChunkHash>& hashes) {
+  constexpr Duration kLookupTimeout = 5s;
+  const LookupChunksRequest request{{hashes.begin(), hashes.end()}};
+  const LookupChunksReply reply =
+      HIVEFS_CO_TRY(co_await shard.node.router.Call(shard.id, request, GetTime() + kLookupTimeout));
+  for (size_t index = 0; index < std::min(reply.entries.size(), request.hashes.size()); ++index) {
+    const ChunkIndexEntry& entry = reply.entries[index];
+    if (entry.size == 0 && entry.reference_count == 0) hashes.erase(request.hashes[index]);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> RecoverOrphanRecords(ChunkShardContext& shard,
@@ -56,6 +70,7 @@ Task<Result<uint64_t>> RecoverOrphanRecords(ChunkShardContext& shard,
                                             std::span<const ChunkIndexEntry> entries) {
   shard.RefreshPlacement();
   std::set<ChunkHash> hashes = co_await SelectOrphanHashes(shard, records, entries);
+  if (!hashes.empty()) HIVEFS_CO_TRY(co_await OmitDeletedChunks(shard, hashes));
   const uint64_t orphan_count = hashes.size();
   if (orphan_count == 0 && !HasOrphanRecords(shard)) co_return 0;
   ShardStore& store = shard.replica.GetLocalStore();

@@ -14,8 +14,10 @@ Task<std::vector<ChunkHash>> ResolveUnassignedRecords(ChunkShardContext& shard,
   std::vector<std::pair<ChunkLocation, ChunkLayout>> examined;
   for (const ChunkHash& hash : hashes) {
     const std::optional<ChunkLocation> location = shard.copies.FindLocation(hash);
-    const Extension<ChunkLayout> layout = shard.index.ReadEntry(hash).layout;
-    if (!location || !layout) continue;
+    const Extension<ChunkLayout> layout = shard.FindLayout(hash);
+    // A replicated shard has fragments only from an abandoned history.
+    if (location && !shard.is_coded) replaceable.push_back(hash);
+    if (!location || !layout || !shard.is_coded) continue;
     if (!shard.GetAssignment(hash).has_record) {
       quorums.push_back({hash, CountAssignedRecords(code, *layout)});
     } else if (IsRecordOfLayout(*layout, location->fragment)) {
@@ -35,7 +37,7 @@ Task<std::vector<ChunkHash>> ResolveUnassignedRecords(ChunkShardContext& shard,
   for (size_t index = 0; index < quorums.size(); ++index) {
     const ChunkHash& hash = quorums[index].hash;
     if (shard.copies.FindLocation(hash) != examined[index].first ||
-        shard.index.ReadEntry(hash).layout != examined[index].second) {
+        shard.FindLayout(hash) != examined[index].second) {
       continue;
     }
     if (shard.GetAssignment(hash).has_record) {
@@ -76,7 +78,7 @@ Task<std::vector<bool>> ConfirmReadableChunks(ChunkShardContext& shard,
   std::vector<RecordQuorum> quorums;
   quorums.reserve(hashes.size());
   for (const ChunkHash& hash : hashes) {
-    const ChunkLayout layout = shard.index.ReadEntry(hash).layout.value_or(ChunkLayout());
+    const ChunkLayout layout = shard.FindLayout(hash).value_or(ChunkLayout());
     quorums.push_back({hash, CountRequiredRecords(code, layout)});
   }
   return ConfirmRecords(shard, std::move(quorums), /*verifies_records=*/true);

@@ -74,6 +74,7 @@ struct SimulatedClusterOptions {
   uint32_t host_count = 2;
   uint32_t replica_count = 3;
   std::optional<ErasureCode> erasure_code;
+  std::optional<ErasureCode> later_erasure_code;  // The replicated pool is converted to it.
   uint32_t metadata_shard_count = 2;
   uint32_t chunk_shard_count = 2;
   size_t node_loop_count = 1;

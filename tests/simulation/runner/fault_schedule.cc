@@ -281,7 +281,9 @@ Task<> FaultSchedule::ChangeMembership() {
       context_.CheckError(co_await WaitForNodeRemoval(router, node.id, LogStep), "node_drain");
     }
   } else if (cluster_.nodes().size() <
-             kMaxSimulatedNodeCount + (cluster_.options().erasure_code ? 4 : 0)) {
+             kMaxSimulatedNodeCount +
+                 (cluster_.options().erasure_code || cluster_.options().later_erasure_code ? 4
+                                                                                           : 0)) {
     const NodeInfo node = SimulatedCluster::DescribeNode(cluster_.nodes().size());
     RecordFault("node_addition", node.name);
     const Result<ShardMap> map = co_await router.Call(kControlShard, AddNodeRequest{node});

@@ -149,7 +149,7 @@ int main(int argument_count, char** arguments) {
           "Give all seeds this kind of workload")
       ->check(CLI::IsMember(kinds));
   program.add_flag("--erasure-coded", options.seed.is_erasure_coded,
-                   "Give all pools an erasure code");
+                   "Give all pools an erasure code, some of them under load");
   program.add_flag("--check-determinism", options.check_determinism, "Run each seed twice");
   program.add_flag("--counters", options.print_counters, "Print how often each event occurred");
   CLI11_PARSE(program, argument_count, arguments);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/erasure_code.h"
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "admin/upgrade.h"
@@ -29,7 +30,13 @@ void GenerateErasureCode(SeededRandom& random, SimulatedClusterOptions& options)
   options.node_count = code.GetFragmentCount() + random.PickValue({0, 0, 1, 2});
   options.rack_count =
       random.PickValue({0U, 1 + ((code.GetFragmentCount() - 1) / code.parity_count)});
-  options.levels = kNewestLevels;
+  if (random.GenerateBool(0.4)) {
+    // The faults damage fewer than `replica_count` disks, which the code must tolerate too.
+    options.later_erasure_code = std::exchange(options.erasure_code, std::nullopt);
+    options.replica_count = std::min(options.replica_count, random.PickValue({1U, 2U, 3U, 3U, 3U}));
+  } else {
+    options.levels = kNewestLevels;
+  }
   if (options.chunking.max_size < kMinCodedChunkSize) {
     options.chunking = {
         .min_size = kKiB, .mean_size = 2 * kKiB, .max_size = 8 * kKiB, .min_hole_size = 512};
@@ -93,6 +100,7 @@ class SeedRun {
     RunPhase("end of the workloads", StopWorkloads());
     upgrade_tasks_.reset();
     if (finishes_upgrade_) RunPhase("end of the upgrade", RepeatUpgradeFinish());
+    if (cluster_.options().later_erasure_code) RunPhase("conversion", FinishConversion());
     if (kind_ == SeedKind::kJournalFaults) RunPhase("host forget", ForgetOldJournals());
     RunPhase("final replay", ReplayJournals());
     RunPhase("final reads", VerifyFiles());
@@ -199,6 +207,8 @@ class SeedRun {
     const Duration duration = random_.GenerateDuration(5s, 30s);
     if (finishes_upgrade_)
       upgrade_tasks_->Spawn(FinishUpgradeAfter(random_.GenerateDuration(0s, duration)));
+    if (cluster_.options().later_erasure_code)
+      upgrade_tasks_->Spawn(StartConversionAfter(random_.GenerateDuration(0s, duration)));
     if (is_fault_free_) {
       co_await SleepFor(duration);
       co_return Status();
@@ -234,6 +244,25 @@ class SeedRun {
       ++event_counts_["upgrade.repeated_finish"];
       co_await SleepFor(500ms);
     }
+  }
+
+  Task<> StartConversionAfter(Duration delay) {
+    co_await SleepFor(delay);
+    // It is refused until the upgrade has finished, and while a removal leaves too few racks.
+    while (!(co_await RequestConversion()).ok()) co_await SleepFor(500ms);
+    ++event_counts_["coding.conversion_under_load"];
+  }
+
+  Task<Status> RequestConversion() {
+    return StartConversion(cluster_.router(),
+                           cluster_.options().later_erasure_code.value_or(ErasureCode()), LogStep);
+  }
+
+  // In half of the seeds, the final reads and the audit run while chunks await their conversion.
+  Task<Status> FinishConversion() {
+    HIVEFS_CO_TRY(co_await RequestConversion());
+    if (kind_ == SeedKind::kFullPool || random_.GenerateBool()) co_return Status();
+    co_return co_await WaitForConversion(cluster_.router(), LogStep);
   }
 
   Task<Status> StopWorkloads() {
@@ -359,7 +388,8 @@ class SeedRun {
   FaultSchedule faults_{context_};
   // The other seeds that start at level 0 stay there.
   const bool finishes_upgrade_ =
-      cluster_.options().levels != kNewestLevels && random_.GenerateBool(0.7);
+      cluster_.options().levels != kNewestLevels &&
+      (cluster_.options().later_erasure_code || random_.GenerateBool(0.7));
   std::unique_ptr<TaskScope> upgrade_tasks_ = std::make_unique<TaskScope>();
 };
 

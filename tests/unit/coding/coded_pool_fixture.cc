@@ -79,7 +79,7 @@ void CodedPoolTest::ExpectExactRecords(const TestChunks& chunks) {
   FetchShardInfo();
   using Records = std::map<ChunkHash, Extension<FragmentId>>;
   std::map<NodeId, Records> expected;
-  const ErasureCode code = GetErasureCode(map_);
+  const ErasureCode code = GetErasureCode(*current_map_);
   for (const EncodedChunk& chunk : chunks) {
     const ChunkHash& hash = chunk.descriptor.hash;
     const ChunkLayout layout = LookUpLayout(chunk);
