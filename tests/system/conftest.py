@@ -10,6 +10,7 @@ import pytest
 from harness.async_io import call_without_io_uring
 from harness.cluster import Cluster, detach_mounts, remove_directory
 from harness.posix import KERNEL_VERSION
+from harness.redundancy import Redundancy
 
 LOG_TAIL_LINE_COUNT = 25
 
@@ -48,8 +49,22 @@ def direct_io_mode(request):
     return request.param
 
 
+def pytest_generate_tests(metafunc):
+    marker = metafunc.definition.get_closest_marker("erasure_codes")
+    if marker and not metafunc.config.getoption("erasure_code"):
+        codes = [None, *marker.args]
+        metafunc.parametrize("redundancy", codes, indirect=True, ids=["replicas", *marker.args])
+
+
 @pytest.fixture
-def start_cluster(request, tmp_path):
+def redundancy(request):
+    """That of each cluster whose test sets neither `replicas` nor `erasure_code`."""
+    code = getattr(request, "param", request.config.getoption("erasure_code"))
+    return Redundancy.from_erasure_code(code)
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path, redundancy):
     """Returns a function that starts a Cluster, with the flags of `cluster up` as arguments.
 
     Journals are 64 MiB unless `journal_size` is given; None selects the program's default.
@@ -59,9 +74,9 @@ def start_cluster(request, tmp_path):
     def start(journal_size="64MiB", **options):
         cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
         clusters.append(cluster)
-        code = request.config.getoption("erasure_code")
+        code = redundancy.erasure_code
         if code and not {"replicas", "erasure_code"} & set(options):
-            node_count = max(options.get("nodes", 0), sum(map(int, code.split("+"))))
+            node_count = max(options.get("nodes", 0), redundancy.record_count)
             options |= {"erasure_code": code, "experimental": True, "nodes": node_count}
         cluster.up(journal_size=journal_size, **options)
         return cluster

@@ -62,17 +62,19 @@ def test_site_restart_without_one_node_loses_nothing_with_a_restored_disk(
     assert read_hashes(cluster, hashes) == hashes
 
 
-def test_node_that_a_site_power_cut_destroyed_is_replaced(start_cluster):
-    cluster = start_cluster(nodes=6, racks=3, dead_node_timeout="3s", fault_injection=True)
+@pytest.mark.erasure_codes("4+2")
+def test_node_that_a_site_power_cut_destroyed_is_replaced(start_cluster, redundancy):
+    node_count = redundancy.record_count + 3
+    cluster = start_cluster(nodes=node_count, racks=3, dead_node_timeout="3s", fault_injection=True)
     hashes = write_version(cluster, 1)
     cluster.cut_power("*")
-    cluster.start("node-[1-5]", "host-*")
+    cluster.start("node-[1-8]", "host-*")
     assert read_hashes(cluster, hashes) == hashes
     cluster.run_admin("node", "remove", "node-0")
     cluster.wait_until_healthy()
     assert_exact_replicas(cluster)
     # Majorities suffice again, so a whole rack can fail.
-    cluster.kill("node-1", "node-4")
+    cluster.kill("node-[147]")
     hashes |= write_version(cluster, 2)
     assert read_hashes(cluster, hashes) == hashes
 

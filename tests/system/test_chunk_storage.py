@@ -12,12 +12,15 @@ from harness.commands import wait_until
 from harness.files import KIB, MIB, generate_bytes, hash_file, write_file
 
 
-def locate_replicas(cluster, name):
-    """Returns the replicas of the second chunk of a file."""
+def locate_replicas(cluster, redundancy, name):
+    """Returns the replicas or fragments of the second chunk of a file."""
+
+    if redundancy.erasure_code:
+        cluster.collect_garbage()  # A late member makes the leader store whole copies at first.
 
     def query_replicas():
         replicas = cluster.query_admin("info", f"/{name}")["extents"][1]["replicas"]
-        return len(replicas) == 3 and replicas
+        return len(replicas) == redundancy.record_count and replicas
 
     return wait_until(query_replicas)
 
@@ -54,11 +57,14 @@ def test_64_hosts_upload_the_same_data_once(start_cluster):
 
 
 @pytest.mark.parametrize("intact_index", range(3))
-def test_flipped_bits_never_reach_a_reader_and_are_repaired(cluster, mounts, intact_index):
+@pytest.mark.erasure_codes("4+2")
+def test_flipped_bits_never_reach_a_reader_and_are_repaired(
+    cluster, mounts, redundancy, intact_index
+):
     digest = write_file(mounts[0] / "file", generate_bytes(MIB))
     cluster.drain(0)
-    replicas = locate_replicas(cluster, "file")
-    del replicas[intact_index]
+    replicas = locate_replicas(cluster, redundancy, "file")
+    replicas = (2 * replicas)[intact_index + 1 :][: redundancy.parity_count]
     for replica in replicas:
         flip_bit(replica)
 
@@ -66,14 +72,15 @@ def test_flipped_bits_never_reach_a_reader_and_are_repaired(cluster, mounts, int
     cluster.run_admin("gc", "--wait", "--scrub")
     assert cluster.query_admin("fsck", "--deep")["corrupt_replicas"] == 0
     repaired_bytes = sum(node["repaired_bytes"] for node in cluster.get_status()["nodes"])
-    assert repaired_bytes == 2 * replicas[0]["stored_size"]
+    assert repaired_bytes == redundancy.parity_count * replicas[0]["stored_size"]
 
 
-def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
+@pytest.mark.erasure_codes("4+2")
+def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts, redundancy):
     content = generate_bytes(MIB)
     digest = write_file(mounts[0] / "original", content)
     cluster.drain(0)
-    for replica in locate_replicas(cluster, "original"):
+    for replica in locate_replicas(cluster, redundancy, "original"):
         flip_bit(replica)
 
     with pytest.raises(OSError) as error:
@@ -81,7 +88,8 @@ def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
     assert error.value.errno == errno.EIO
     result = cluster.run_admin("gc", "--wait", "--scrub", check=False)
     assert result.returncode == 1 and "could not be repaired" in result.stderr
-    assert cluster.query_admin("fsck", "--deep", check=False)["corrupt_replicas"] == 3
+    fsck = cluster.query_admin("fsck", "--deep", check=False)
+    assert fsck["corrupt_replicas"] == redundancy.record_count
 
     write_file(mounts[0] / "after-scrub", content)
     cluster.drain(0)
@@ -90,11 +98,12 @@ def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
     cluster.assert_consistent()
 
 
-def test_a_duplicate_of_unnoticed_damage_is_healed_with_its_original(cluster, mounts):
+@pytest.mark.erasure_codes("4+2")
+def test_a_duplicate_of_unnoticed_damage_is_healed_with_its_original(cluster, mounts, redundancy):
     content = generate_bytes(MIB)
     digest = write_file(mounts[0] / "original", content)
     cluster.drain(0)
-    for replica in locate_replicas(cluster, "original"):
+    for replica in locate_replicas(cluster, redundancy, "original"):
         flip_bit(replica)
     write_file(mounts[0] / "before-scrub", content)
     cluster.drain(0)
@@ -102,7 +111,7 @@ def test_a_duplicate_of_unnoticed_damage_is_healed_with_its_original(cluster, mo
     # The leader reads its copy for this duplicate only if no other holder has vouched for its own.
     is_healed = cluster.run_admin("gc", "--wait", "--scrub", check=False).returncode == 0
     fsck = cluster.query_admin("fsck", "--deep", check=False)
-    assert fsck["corrupt_replicas"] == (0 if is_healed else 3)
+    assert fsck["corrupt_replicas"] == (0 if is_healed else redundancy.record_count)
     for name in ["original", "before-scrub"]:
         if is_healed:
             assert hash_file(mounts[1] / name) == digest
@@ -137,6 +146,7 @@ def test_gc_fails_while_a_node_with_replicas_is_down(start_cluster):
     assert result.returncode == 1 and "node-1: it is down" in result.stderr
 
 
+@pytest.mark.erasure_codes("4+2")
 def test_running_node_survives_the_loss_of_a_data_disk(start_cluster):
     cluster = start_cluster(disks=2)
     writer, reader = cluster.get_mount(0), cluster.get_mount(1)
@@ -154,9 +164,11 @@ def test_running_node_survives_the_loss_of_a_data_disk(start_cluster):
     assert {name: hash_file(reader / name) for name in digests} == digests
 
 
-def test_full_pool_refuses_writers_commits_journaled_data_and_recovers(start_cluster):
+@pytest.mark.erasure_codes("4+2")
+def test_full_pool_refuses_writers_commits_journaled_data_and_recovers(start_cluster, redundancy):
+    node_capacity = 192 * MIB // redundancy.data_count
     cluster = start_cluster(
-        hosts=3, journal_size="8MiB", node_capacity="192MiB", fault_injection=True
+        hosts=3, journal_size="8MiB", node_capacity=node_capacity, fault_injection=True
     )
     writer, reader, absent_host = (cluster.get_mount(index) for index in range(3))
     journaled = generate_bytes(3 * MIB, seed=9999)

@@ -67,6 +67,7 @@ def test_reports_a_wrong_count(cluster, file_report):
     assert report["affected_paths"] == ["/file"]
 
 
+@pytest.mark.erasure_codes("4+2")
 def test_reports_a_missing_replica(cluster, file_report):
     replica = file_report["extents"][0]["replicas"][0]
     # The write errors keep the node from repairing the replica.

@@ -4,6 +4,8 @@ import itertools
 import os
 import time
 
+import pytest
+
 from harness.commands import wait_until
 from harness.files import KIB, MIB, write_file
 from harness.threads import repeat_in_threads
@@ -35,6 +37,7 @@ def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
     cluster.run_admin("gc", "--wait", timeout=20)
 
 
+@pytest.mark.erasure_codes("4+2")
 def test_fsck_is_clean_just_after_a_restart(start_cluster):
     """The extra voters keep the chunks of the outage until the holder has repaired its copies."""
     cluster = start_cluster(nodes=5, hosts=1)

@@ -194,8 +194,10 @@ def test_space_returns_after_duplicates_were_written_between_power_cuts(start_cl
     assert measure_node_disk_bytes(cluster) < initial_disk_bytes + MIB
 
 
-def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=1, node_capacity="16MiB", fault_injection=True)
+@pytest.mark.erasure_codes("4+2")
+def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster, redundancy):
+    node_capacity = 16 * MIB // redundancy.data_count
+    cluster = start_cluster(nodes=1, hosts=1, node_capacity=node_capacity, fault_injection=True)
     with open_while_partitioned(cluster, ["file"]) as descriptors:
         write_durably(descriptors["file"], generate_bytes(24 * MIB))
     cluster.start("host-0")

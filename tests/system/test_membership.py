@@ -8,6 +8,7 @@ import pytest
 
 from harness.commands import run_command, wait_until
 from harness.files import KIB, MIB, generate_bytes, hash_file, overwrite_blocks, write_file
+from harness.redundancy import Redundancy
 from harness.writer import write_continuously
 
 
@@ -24,7 +25,16 @@ def list_replica_sets(cluster, path):
 def assert_exact_replicas(cluster, replica_count=3):
     chunk_count = cluster.assert_consistent()["chunk_count"]
     counts = [node.get("chunk_count", 0) for node in list_nodes(cluster).values()]
-    assert sum(counts) == replica_count * chunk_count > 0
+    if not (code := cluster.get_status()["erasure_code"]):
+        assert sum(counts) == replica_count * chunk_count > 0
+        return
+    mount = cluster.get_mount(0)
+    paths = [f"/{path.relative_to(mount)}" for path in mount.rglob("*") if path.is_file()]
+    extents = [extent for path in paths for extent in cluster.query_admin("info", path)["extents"]]
+    chunks = {extent["hash"]: extent["replicas"] for extent in extents}
+    assert len(chunks) == chunk_count > 0
+    redundancy = Redundancy.from_erasure_code(code)
+    assert sum(counts) == sum(map(redundancy.count_expected_records, chunks.values()))
 
 
 @pytest.mark.parametrize("replica_count", [1, 2, 3, 5])
@@ -42,24 +52,34 @@ def test_every_node_is_replaced_under_load(start_cluster, replica_count):
     assert hash_file(cluster.get_mount(1) / "file") == digest
 
 
-def test_dead_node_is_replaced_within_its_rack_and_rejoins(start_cluster):
-    cluster = start_cluster(nodes=6, racks=3, dead_node_timeout="1s")
+@pytest.mark.erasure_codes("4+2")
+def test_dead_node_is_replaced_within_its_rack_and_rejoins(start_cluster, redundancy):
+    def is_spread_evenly(nodes):
+        """A small chunk of an erasure-coded pool has three copies."""
+        racks = sorted(int(name[-1]) % 3 for name in nodes)
+        return racks in ([0, 1, 2], sorted(redundancy.record_count // 3 * [0, 1, 2]))
+
+    cluster = start_cluster(nodes=redundancy.record_count + 3, racks=3, dead_node_timeout="1s")
     digest = write_file(cluster.get_mount(0) / "file", generate_bytes(16 * MIB))
     cluster.drain(0)
     cluster.kill("node-0")
-    wait_until(lambda: all("node-3" in nodes for nodes in list_replica_sets(cluster, "/file")))
+    wait_until(
+        lambda: all(
+            is_spread_evenly(nodes - {"node-0"}) for nodes in list_replica_sets(cluster, "/file")
+        )
+    )
     assert_exact_replicas(cluster)
 
     cluster.start("node-0")
     assert_exact_replicas(cluster)
     assert list_nodes(cluster)["node-0"]["chunk_count"] > 0
-    for nodes in list_replica_sets(cluster, "/file"):
-        assert sorted(int(name[-1]) % 3 for name in nodes) == [0, 1, 2]
+    assert all(map(is_spread_evenly, list_replica_sets(cluster, "/file")))
     assert hash_file(cluster.get_mount(1) / "file") == digest
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
-def test_returning_node_settles_at_the_exact_replica_count(cluster, mounts, is_wiped):
+@pytest.mark.erasure_codes("4+2")
+def test_returning_node_settles_at_the_exact_replica_count(cluster, mounts, redundancy, is_wiped):
     digests = {"before": write_file(mounts[0] / "before", generate_bytes(8 * MIB, seed=1))}
     cluster.kill("node-1")
     digests["after"] = write_file(mounts[0] / "after", generate_bytes(8 * MIB, seed=2))
@@ -68,7 +88,10 @@ def test_returning_node_settles_at_the_exact_replica_count(cluster, mounts, is_w
         shutil.rmtree(cluster.directory / "node-1")
     cluster.start("node-1")
     cluster.wait_until_healthy()
-    assert len({node["chunk_count"] for node in list_nodes(cluster).values()}) == 1
+    if redundancy.erasure_code:  # The chunks of the outage still have whole copies on other nodes.
+        assert cluster.query_admin("fsck")["under_replicated_chunks"] == 0
+    else:
+        assert len({node["chunk_count"] for node in list_nodes(cluster).values()}) == 1
     assert_exact_replicas(cluster)
     cluster.kill("node-0")
     assert {name: hash_file(mounts[1] / name) for name in digests} == digests
@@ -125,7 +148,9 @@ def test_removal_of_a_needed_or_unknown_node_is_refused(cluster):
     assert [node["state"] for node in list_nodes(cluster).values()] == ["up"] * 3
 
 
-def test_image_written_while_a_node_joins_equals_a_local_copy(cluster, mounts, tmp_path):
+def test_image_written_while_a_node_joins_equals_a_local_copy(
+    cluster, mounts, redundancy, tmp_path
+):
     def write_image(path):
         run_command("qemu-img", "create", "-f", "qcow2", path, "256M")
         offsets = random.Random(1).sample(range(0, 256 * MIB, 64 * KIB), 1500)
@@ -136,12 +161,12 @@ def test_image_written_while_a_node_joins_equals_a_local_copy(cluster, mounts, t
 
     with ThreadPoolExecutor() as executor:
         writers = executor.map(write_image, [mounts[0] / "image", tmp_path / "image"])
-        cluster.up(nodes=4)
+        cluster.up(nodes=redundancy.record_count + 1)
         list(writers)
     run_command("qemu-img", "check", mounts[1] / "image")
     run_command("qemu-img", "compare", mounts[1] / "image", tmp_path / "image")
     assert_exact_replicas(cluster)
-    assert list_nodes(cluster)["node-3"]["chunk_count"] > 0
+    assert list_nodes(cluster)[f"node-{redundancy.record_count}"]["chunk_count"] > 0
 
 
 def apply_random_changes(directory, contents, generator):
@@ -167,19 +192,21 @@ def apply_random_changes(directory, contents, generator):
             del contents[source]
 
 
-def test_counts_stay_exact_through_churn_replays_and_membership_changes(start_cluster):
+@pytest.mark.erasure_codes("4+2")
+def test_counts_stay_exact_through_churn_replays_and_membership_changes(start_cluster, redundancy):
+    node_count = redundancy.record_count + 1
     cluster = start_cluster(
-        nodes=4, gc_interval="50ms", dead_node_timeout="2s", fault_injection=True
+        nodes=node_count, gc_interval="50ms", dead_node_timeout="2s", fault_injection=True
     )
     contents, generator = {}, random.Random(1)
     for disturb_cluster in (
         lambda: cluster.kill("node-0"),
-        lambda: cluster.up(nodes=5),
+        lambda: cluster.up(nodes=node_count + 1),
         lambda: cluster.run_admin("node", "remove", "node-1"),
         lambda: cluster.wait_until_healthy() or cluster.partition("node-2"),
         lambda: cluster.heal("node-2"),
         lambda: cluster.wait_until_healthy() or cluster.cut_power("node-3"),
-        lambda: cluster.up(nodes=6),
+        lambda: cluster.up(nodes=node_count + 2),
     ):
         with ThreadPoolExecutor() as executor:
             disturbance = executor.submit(disturb_cluster)

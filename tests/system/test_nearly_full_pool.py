@@ -16,8 +16,9 @@ def get_missing_copies(cluster):
     return status["under_replicated_chunk_count"], status["missing_copy_bytes"]
 
 
-def test_churn_at_ninety_percent_gets_no_enospc(start_cluster):
-    cluster = start_cluster(hosts=1, node_capacity="256MiB", journal_size="16MiB")
+def test_churn_at_ninety_percent_gets_no_enospc(start_cluster, redundancy):
+    node_capacity = 256 * MIB // redundancy.data_count
+    cluster = start_cluster(hosts=1, node_capacity=node_capacity, journal_size="16MiB")
     files = collections.deque()
     seeds = itertools.count()
 

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness.commands import wait_until
 from harness.files import MIB, generate_bytes, hash_file, write_file
 from test_absent_node import list_warning_codes
@@ -12,8 +14,9 @@ def can_stop_node(cluster):
     return cluster.run_admin("status", "--check-stop", check=False).returncode == 0
 
 
-def test_restart_repairs_only_the_bytes_written_meanwhile(start_cluster):
-    cluster = start_cluster(nodes=6, racks=3, dead_node_timeout="2s")
+@pytest.mark.erasure_codes("4+2")
+def test_restart_repairs_only_the_bytes_written_meanwhile(start_cluster, redundancy):
+    cluster = start_cluster(nodes=redundancy.record_count + 3, racks=3, dead_node_timeout="2s")
     digests = {"old": write_file(cluster.get_mount(0) / "old", generate_bytes(32 * MIB, seed=1))}
     cluster.drain(0)
     cluster.collect_garbage()
@@ -34,7 +37,9 @@ def test_restart_repairs_only_the_bytes_written_meanwhile(start_cluster):
     cluster.start("node-0")
     wait_until(lambda: can_stop_node(cluster))
     nodes = list_nodes(cluster)
-    assert 0 < nodes.pop("node-0")["repaired_bytes"] <= 4 * MIB
+    missed_bytes = nodes.pop("node-0")["repaired_bytes"]
+    # The leader of an erasure-coded shard assigns no record to a stopped member.
+    assert missed_bytes == 0 if redundancy.erasure_code else 0 < missed_bytes <= 4 * MIB
     # A holder that lags on a loaded machine repairs new chunks too. A move would copy 16 MiB.
     repaired_bytes = [
         nodes[name]["repaired_bytes"] - nodes_before[name]["repaired_bytes"] for name in nodes

@@ -12,6 +12,7 @@ NODES = ["node-0", "node-1", "node-2"]
 
 
 @pytest.mark.parametrize("disks", ["disk-0", "disk-1", "disk-0+disk-1"])
+@pytest.mark.erasure_codes("4+2")
 def test_health_waits_for_the_repair_of_restored_disks(start_cluster, tmp_path, disks):
     cluster = start_cluster(disks=2)
     hashes = {}

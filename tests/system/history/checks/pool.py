@@ -2,7 +2,8 @@
 
 from collections import Counter
 
-MIN_CODED_SIZE = 2048
+from harness.redundancy import MIN_CODED_SIZE
+
 FSCK_PROMISES = {
     "missing_chunks": "integrity",
     "corrupt_replicas": "exact replicas",
