@@ -5,6 +5,7 @@ create: snapshots beside bulk writers, and the latency of fsync on another host 
 cost-0, cost-100: bulk writes, and small files through the client library and a mount, beside that
 many snapshots.
 delete: the rate at which the versions of removed snapshots are merged and dropped.
+diff: the rate of `snapshot diff` for removed and added files, and its time for one change.
 restore: reads and `cp -a` from a snapshot, and from the live tree.
 """
 
@@ -160,6 +161,26 @@ def measure_deletion(cluster: LocalCluster, arguments: argparse.Namespace) -> Re
     return report
 
 
+def measure_diff(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    load_files(cluster, "write", "old", arguments.files, 32)
+    run_snapshot_command(cluster, "create", "first")
+    load_files(cluster, "write", "new", arguments.files, 32)
+    run_snapshot_command(cluster, "create", "added")
+    load_files(cluster, "delete", "old", arguments.files, 32)
+    run_snapshot_command(cluster, "create", "removed")
+    (cluster.get_mount(0) / "file").touch()
+    run_snapshot_command(cluster, "create", "one")
+    cluster.query_admin("gc", "--wait")
+    snapshots = cluster.query_admin("snapshot", "list")["snapshots"]
+    report = {}
+    for earlier, later in zip(snapshots, snapshots[1:]):
+        name, row_count = later["name"], earlier["changed_row_count"]
+        seconds = time_call(run_snapshot_command, cluster, "diff", earlier["name"], name)
+        report[f"{name}_rows"] = row_count
+        report[f"{name}_ms"] = round(1000 * seconds)
+    return report
+
+
 def measure_restore(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     writer, *readers = cluster.list_mounts()
     shutil.copytree(arguments.tree, writer / "tree", symlinks=True)
@@ -189,6 +210,7 @@ ROWS: dict[str, Callable[[LocalCluster, argparse.Namespace], Report]] = {
     "cost-0": lambda cluster, arguments: measure_cost(cluster, arguments, 0),
     "cost-100": lambda cluster, arguments: measure_cost(cluster, arguments, 100),
     "delete": measure_deletion,
+    "diff": measure_diff,
     "restore": measure_restore,
 }
 

@@ -1,3 +1,4 @@
+#include "admin/snapshot_diff_output.h"
 #include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
@@ -104,6 +105,28 @@ Task<Status> RunSnapshotHold(ShardRouter& router, const SnapshotArguments& argum
   co_return Status();
 }
 
+Task<Status> RunSnapshotDiff(ShardRouter& router, const SnapshotArguments& arguments) {
+  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments.names));
+  const SnapshotInfo &earlier = snapshots.front(), &later = snapshots.back();
+  for (const SnapshotInfo& snapshot : snapshots) {
+    if (snapshot.state != SnapshotState::kComplete)
+      co_return MakeError(ErrorCode::kBusy, "snapshot {} is not complete yet", snapshot.name);
+  }
+  if (earlier.id.number > later.id.number) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "snapshot {} is newer than {}; name the older one first", earlier.name,
+                        later.name);
+  }
+  std::vector<SnapshotChange> changes;
+  HIVEFS_CO_TRY(
+      co_await RunWithProgress(router, std::nullopt, [&](StepCallback report_step) -> Task<Status> {
+        report_step("comparing the snapshots");
+        changes = HIVEFS_CO_TRY(co_await DiffSnapshots(router, earlier.id, later.id));
+        co_return Status();
+      }));
+  co_return WriteSnapshotChanges(stdout, changes, arguments.use_json);
+}
+
 Task<Status> RunSnapshotSchedule(ShardRouter& router, const SnapshotArguments& arguments) {
   SnapshotSchedule schedule;
   if (arguments.rules) schedule = HIVEFS_CO_TRY(ParseSnapshotSchedule(*arguments.rules));
@@ -137,6 +160,15 @@ void AddSnapshotCommand(CLI::App& program) {
   CLI::App& list = AddCommand(
       snapshot, "list", "Show the snapshots, their space, and the hosts that they lack", "--json");
   AddJsonFlag(list, SetPoolAction(list, RunSnapshotList).use_json);
+
+  CLI::App& diff =
+      AddCommand(snapshot, "diff", "List the names and files that differ between two snapshots",
+                 "monday tuesday");
+  SnapshotArguments& comparison = SetPoolAction(diff, RunSnapshotDiff);
+  diff.add_option("NAME", comparison.names, "The older snapshot, and the newer one")
+      ->expected(2)
+      ->required();
+  AddJsonFlag(diff, comparison.use_json);
 
   const auto add_change = [&](const std::string& name, const std::string& description,
                               auto action) {

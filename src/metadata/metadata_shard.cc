@@ -70,14 +70,26 @@ class MetadataShard final : public StateMachine {
           InspectEntriesRequest, FindNamesRequest, GetLoggedLevelsRequest>();
     Serve<BeginCutRequest, CutRequest, EndCutRequest, DeleteVersionsRequest,
           ListShardSnapshotsRequest, AuditSnapshotsRequest>();
-    Serve<GetSnapshotInodeRequest, SnapshotLookupRequest, ReadSnapshotDirectoryRequest,
-          GetSnapshotExtentsRequest>();
+    ServeCached<GetSnapshotInodeRequest, SnapshotLookupRequest, ReadSnapshotDirectoryRequest,
+                GetSnapshotExtentsRequest>();
+    Serve<ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest,
+          VerifySnapshotLinksRequest>();
   }
 
   template <typename... Requests>
   void Serve() {
     (registrations_.push_back(context_.router.GetEndpoint().Serve<Requests>(
          context_.replica.GetShardId(), std::bind_front(&MetadataShard::Handle<Requests>, this))),
+     ...);
+  }
+
+  template <typename... Requests>
+  void ServeCached() {
+    (registrations_.push_back(context_.router.GetEndpoint().ServeRaw(
+         context_.replica.GetShardId(), Requests::kMethod,
+         [this](const Identity& /*caller*/, Buffer bytes) {
+           return snapshot_reads_.HandleEncoded<Requests>(std::move(bytes));
+         })),
      ...);
   }
 

@@ -11,8 +11,8 @@
 
 namespace hivefs {
 
-constexpr Method MakeSnapshotReadMethod(std::string_view name) {
-  return {.name = name, .allowed_roles = kAllRoles, .min_level = kLevel1, .is_any_replica = true};
+constexpr Method MakeSnapshotReadMethod(std::string_view name, RoleSet roles = kAllRoles) {
+  return {.name = name, .allowed_roles = roles, .min_level = kLevel1, .is_any_replica = true};
 }
 
 struct GetSnapshotInodeRequest {

@@ -18,8 +18,8 @@
 #include "protocol/references.h"
 #include "protocol/shard_map.h"
 #include "protocol/snapshot_catalog.h"
+#include "protocol/snapshot_changes.h"
 #include "protocol/snapshot_cut.h"
-#include "protocol/snapshot_reads.h"
 #include "raft/durable_state.h"
 #include "raft/replica_comparer.h"
 #include "raft/rpc.h"
@@ -66,8 +66,9 @@ constexpr auto kChecks = MakeChecks<
     ListOtherMountsRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
     HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest,
     BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
-    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest, AddDiskRequest,
-    DrainDiskRequest, ListDisksRequest>();
+    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest,
+    ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest, VerifySnapshotLinksRequest,
+    AddDiskRequest, DrainDiskRequest, ListDisksRequest>();
 
 }  // namespace
 

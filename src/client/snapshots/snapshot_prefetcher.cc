@@ -6,7 +6,10 @@ namespace hivefs {
 namespace {
 
 // A directory that a path only passes through gets one lookup.
-constexpr uint64_t kSearchedLookupCount = 3;
+constexpr uint64_t kSearchedLookupCount = 2;
+// Each lookup pays for this many entries of a larger directory, up to a size that caches hold.
+constexpr double kEntriesPerLookup = 32;
+constexpr double kMaxSearchedEntryCount = 8192;
 constexpr size_t kMaxSnapshotPrefetchCount = 32;
 
 constexpr size_t kMinWalkLength = 4;
@@ -22,8 +25,22 @@ constexpr uint64_t kPrefetchBytesPerRead = 256 * kKiB;
 
 }  // namespace
 
-void SnapshotPrefetcher::RecordLookup(const SnapshotInodeKey& directory) {
-  if (++GetUse(directory)->lookup_count == kSearchedLookupCount) PrefetchPage(directory, 0);
+Task<> SnapshotPrefetcher::PrepareLookup(SnapshotInodeKey directory) {
+  const uint64_t lookup_count = ++GetUse(directory)->lookup_count;
+  if (lookup_count == kSearchedLookupCount) std::ignore = co_await metadata_.GetPage(directory, 0);
+  auto page = metadata_.cache().FindPage(directory, 0);
+  if (!page || page->is_end) co_return;
+  // Cookies are hashes of 63 bits, so the last one of a page shows the directory's size.
+  uint64_t cookie = page->entries.back().cookie;
+  const double entry_count =
+      static_cast<double>(page->entries.size()) * 0x1p63 / static_cast<double>(cookie);
+  if (entry_count >
+      std::min(kEntriesPerLookup * static_cast<double>(lookup_count), kMaxSearchedEntryCount))
+    co_return;
+  while ((page = metadata_.cache().FindPage(directory, cookie)) && !page->is_end)
+    cookie = page->entries.back().cookie;
+  if (!page && std::exchange(GetUse(directory)->next_page_cookie, cookie) != cookie)
+    PrefetchPage(directory, cookie);
 }
 
 void SnapshotPrefetcher::RecordListing(const SnapshotInodeKey& directory, uint64_t cookie,

@@ -14,7 +14,8 @@ class SnapshotPrefetcher {
   SnapshotPrefetcher(SnapshotMetadata& metadata, HostChunkCache& chunks)
       : metadata_(metadata), chunks_(chunks) {}
 
-  void RecordLookup(const SnapshotInodeKey& directory);
+  // Precedes a lookup, which may find its answer in the cache afterwards.
+  Task<> PrepareLookup(SnapshotInodeKey directory);
   // `page` has answered a listing of `directory` after `cookie`.
   void RecordListing(const SnapshotInodeKey& directory, uint64_t cookie, const SnapshotPage& page);
   // Precedes a read from the start of `file`.

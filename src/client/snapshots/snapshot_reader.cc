@@ -35,7 +35,7 @@ Task<Result<SnapshotReader::InodePointer>> SnapshotReader::Lookup(SnapshotId sna
                                                                   InodeId directory,
                                                                   std::string name) {
   if (name.size() > kMaxNameLength) co_return Status::FromErrno(ENAMETOOLONG);
-  prefetcher_.RecordLookup({snapshot, directory});
+  co_await prefetcher_.PrepareLookup({snapshot, directory});
   co_return co_await metadata_.Lookup({snapshot, directory}, std::move(name));
 }
 

@@ -1,6 +1,7 @@
 #include "metadata/leader/snapshot_read_service.h"
 
 #include "async/yield_budget.h"
+#include "metadata/leader/snapshot_comparison.h"
 #include "metadata/state/file_map.h"
 #include "protocol/inode_update.h"
 
@@ -12,6 +13,12 @@ constexpr size_t kMaxSnapshotListingXattrBytes = 512 * kKiB;
 constexpr size_t kEntryBatchCount = 256;
 constexpr size_t kPageBatchCount = 16;
 constexpr Duration kVersionedRowCost = 2us;
+
+Status CheckLocatedCount(size_t count) {
+  if (count <= kMaxLocatedInodeCount) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the request names {} inodes, and the limit is {}",
+                   count, kMaxLocatedInodeCount);
+}
 
 }  // namespace
 
@@ -70,6 +77,38 @@ Task<Result<GetExtentsReply>> SnapshotReadService::Handle(GetSnapshotExtentsRequ
     if (!is_complete) break;
   }
   co_return collector.TakeReply();
+}
+
+Task<Result<ListSnapshotChangesReply>> SnapshotReadService::Handle(
+    ListSnapshotChangesRequest request) {
+  RowVersions& versions = context_.tables.versions();
+  do {
+    HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
+    HIVEFS_CO_TRY(co_await CheckRetained({request.snapshot.project, request.later_number}));
+  } while (!versions.IsRetained(request.snapshot));
+  co_return CompareSnapshots(context_.replica.GetStore(), versions, request);
+}
+
+Task<Result<std::vector<SnapshotLink>>> SnapshotReadService::Handle(
+    LocateSnapshotDirectoriesRequest request) {
+  HIVEFS_CO_TRY(CheckLocatedCount(request.directories.size()));
+  std::vector<SnapshotLink> links;
+  for (const InodeId id : request.directories) {
+    Inode inode = HIVEFS_CO_TRY(co_await Handle(GetSnapshotInodeRequest{request.snapshot, id}));
+    links.push_back({inode.parent, std::move(inode.name), id, S_IFDIR});
+  }
+  co_return links;
+}
+
+Task<Result<std::vector<InodeId>>> SnapshotReadService::Handle(VerifySnapshotLinksRequest request) {
+  HIVEFS_CO_TRY(CheckLocatedCount(request.links.size()));
+  HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
+  std::vector<InodeId> inodes;
+  for (const SnapshotLink& link : request.links) {
+    if (HasSnapshotLink(context_.tables.versions(), request.snapshot.number, link))
+      inodes.push_back(link.inode);
+  }
+  co_return inodes;
 }
 
 Task<Status> SnapshotReadService::CheckRetained(SnapshotId snapshot) {

@@ -71,4 +71,42 @@ Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId s
   co_return co_await walk.Run();
 }
 
+Status CheckSnapshotChanges(const SnapshotTree& earlier, const SnapshotTree& later,
+                            const std::vector<SnapshotChange>& changes) {
+  using Kind = SnapshotChange::Kind;
+  SnapshotTree kept = earlier;  // Without the paths that the changes explain.
+  SnapshotTree expected = later;
+  bool has_unnamed_change = false;
+  // A renamed directory stands for all that is below it.
+  const auto erase_path = [](SnapshotTree& tree, const std::string& path, bool is_rename) {
+    tree.erase(path);
+    if (is_rename) tree.erase(tree.lower_bound(path + '/'), tree.lower_bound(path + char{'/' + 1}));
+  };
+  for (const SnapshotChange& change : changes) {
+    const bool is_rename = change.kind == Kind::kRenamed;
+    if (change.kind == Kind::kModified) {
+      if ((change.differences & kContentDiffers) == 0) continue;
+      has_unnamed_change |= change.path.empty() || change.link_count > 1;
+      if (kept.contains(change.path) && later.contains(change.path))
+        kept[change.path] = later.at(change.path);
+      continue;
+    }
+    const std::string& old_path = is_rename ? change.old_path : change.path;
+    if ((change.kind != Kind::kAdded && !earlier.contains(old_path)) ||
+        (change.kind != Kind::kRemoved && !later.contains(change.path))) {
+      return MakeError(ErrorCode::kCorruption, "a tree lacks the changed path {}", change.path);
+    }
+    if (change.kind != Kind::kAdded) erase_path(kept, old_path, is_rename);
+    if (change.kind != Kind::kRemoved) erase_path(expected, change.path, is_rename);
+  }
+  const auto [first, second] =
+      std::ranges::mismatch(kept, expected, [&](const auto& left, const auto& right) {
+        return has_unnamed_change ? left.first == right.first : left == right;
+      });
+  if (first == kept.end() && second == expected.end()) return {};
+  return MakeError(ErrorCode::kCorruption, "no change explains the path {:?} or {:?}",
+                   first == kept.end() ? "" : first->first,
+                   second == expected.end() ? "" : second->first);
+}
+
 }  // namespace hivefs

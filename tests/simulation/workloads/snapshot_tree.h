@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "admin/snapshot_diff.h"
 #include "client/snapshots/snapshot_reader.h"
 
 namespace hivefs {
@@ -12,5 +13,8 @@ using SnapshotTree = std::map<std::string, std::string>;
 
 // Reads a whole snapshot. Fails with kCorruption if its entries disagree with its inodes.
 Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot);
+// Fails unless `changes` name only paths of the trees, and explain each difference between them.
+Status CheckSnapshotChanges(const SnapshotTree& earlier, const SnapshotTree& later,
+                            const std::vector<SnapshotChange>& changes);
 
 }  // namespace hivefs

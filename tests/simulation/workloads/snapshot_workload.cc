@@ -177,7 +177,25 @@ class SnapshotWorkload final : public Workload {
     co_return Status();
   }
 
+  // Compares the oldest and the newest snapshot whose trees are known.
+  Task<> VerifyDifferences() {
+    std::vector<const Snapshot*> known;
+    for (const Snapshot& snapshot : snapshots_) {
+      if (!snapshot.is_removed && snapshot.tree) known.push_back(&snapshot);
+    }
+    if (known.size() < 2) co_return;
+    const Snapshot &earlier = *known.front(), &later = *known.back();
+    const auto changes =
+        co_await DiffSnapshots(context_.cluster().router(), earlier.info.id, later.info.id);
+    const Status status = changes.ok() ? CheckSnapshotChanges(*earlier.tree, *later.tree, *changes)
+                                       : changes.status();
+    if (!status.ok())
+      ReportSnapshot(later, fmt::format("since {}: {}", earlier.info.name, status.message()));
+    context_.CountEvent("workload.snapshots_compared");
+  }
+
   Task<> ChangeSnapshots() {
+    co_await VerifyDifferences();
     ShardRouter& router = context_.cluster().router();
     std::vector<Snapshot*> kept;
     for (Snapshot& snapshot : snapshots_) {
