@@ -75,9 +75,9 @@ def test_first_node_from_before_the_growth_joins_the_running_nodes(start_cluster
             for path in cluster.get_config_path("node-0").parent.glob(pattern):
                 path.unlink()
     cluster.start("node-0")
-    if is_reinstalled:  # It had the only replica of a chunk shard. No other shard needs a command.
+    if is_reinstalled:  # It had the only replica of two chunk shards. No other needs a command.
         wait_until(lambda: has_warning(cluster, "majority_lost"))
-        wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 1)
+        wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 2)
         accept_loss(cluster, "node-0")
     assert_files_exist(cluster, paths)
     assert not any("both lead" in log for log in cluster.read_logs().values())

@@ -18,7 +18,8 @@ class DataLossTest : public SeededSimulationTest {
 
   void StartCluster(SimulatedClusterOptions options) {
     options.host_count = 0;
-    options.node.control = {.gc_interval = 1000h, .dead_node_timeout = 1000h};
+    options.node.control = {
+        .gc_interval = 1000h, .dead_node_timeout = 1000h, .shard_split_bytes = 0};
     cluster_ = std::make_unique<SimulatedCluster>(simulator_, options);
     TakeValue(Await(WaitUntilAvailable(cluster_->router(), kNoDeadline)));
     map_ = *cluster_->router().GetShardMap();
