@@ -1,5 +1,6 @@
 #include "base/codec.h"
 
+#include <bit>
 #include <utility>
 
 namespace hivefs {
@@ -9,6 +10,25 @@ constexpr size_t kMinSharedBufferSize = 2048;
 constexpr size_t kMaxVarintSize = 10;
 constexpr size_t kAllocationBytesPerInputByte = 64;
 constexpr size_t kMinAllocationBudget = size_t{4} << 20;
+
+// A varint of up to eight bytes is converted as one word, because a loop over its bytes would
+// mispredict its length.
+constexpr uint64_t kContinuationBits = 0x8080808080808080;
+static_assert(std::endian::native == std::endian::little);
+
+// Moves each 7 bits of `value`, which is below 2^56, into a byte of its own.
+constexpr uint64_t SpreadBitGroups(uint64_t value) {
+  value = (value & 0x000000000fffffff) | (value << 4 & 0x0fffffff00000000);
+  value = (value & 0x00003fff00003fff) | (value << 2 & 0x3fff00003fff0000);
+  return (value & 0x007f007f007f007f) | (value << 1 & 0x7f007f007f007f00);
+}
+
+// The inverse of SpreadBitGroups. It ignores the continuation bits.
+constexpr uint64_t JoinBitGroups(uint64_t word) {
+  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+  return (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+}
 
 }  // namespace
 
@@ -29,6 +49,14 @@ void Encoder::WriteVarint(uint64_t value) {
   if (pending_bytes_.size() - pending_size_ < kMaxVarintSize) [[unlikely]]
     FlushPendingBytes();
   size_t size = pending_size_;
+  if (value >> 56 == 0) {
+    const uint64_t groups = SpreadBitGroups(value);
+    const int last_index = (63 - std::countl_zero(groups | 1)) / 8;
+    const uint64_t word = groups | (kContinuationBits & ((uint64_t{1} << 8 * last_index) - 1));
+    std::memcpy(&pending_bytes_[size], &word, sizeof(word));
+    pending_size_ = size + last_index + 1;
+    return;
+  }
   for (; value >= 0x80; value >>= 7) pending_bytes_[size++] = static_cast<char>(value | 0x80);
   pending_bytes_[size] = static_cast<char>(value);
   pending_size_ = size + 1;
@@ -90,7 +118,8 @@ Decoder::Decoder(std::string_view input, const Buffer* source, UnknownFields unk
       allocation_budget_(kMinAllocationBudget + (input.size() * kAllocationBytesPerInputByte)) {}
 
 void Decoder::Read(ChunkHash& hash) {
-  ReadBytes(hash.bytes.size()).copy(reinterpret_cast<char*>(hash.bytes.data()), hash.bytes.size());
+  const std::string_view bytes = ReadBytes(hash.bytes.size());
+  if (!bytes.empty()) std::memcpy(hash.bytes.data(), bytes.data(), hash.bytes.size());
 }
 
 void Decoder::Read(std::string& bytes) { bytes = ReadBytes(ReadVarint()); }
@@ -122,6 +151,13 @@ Status Decoder::CheckEnd() const {
 uint64_t Decoder::ReadVarint() {
   uint64_t value = 0;
   size_t offset = error_ == nullptr ? offset_ : input_.size();
+  if (uint64_t word = 0; input_.size() - offset >= sizeof(word)) {
+    std::memcpy(&word, &input_[offset], sizeof(word));
+    if (const uint64_t end_bits = ~word & kContinuationBits; end_bits != 0) {
+      offset_ = offset + (std::countr_zero(end_bits) / 8) + 1;
+      return JoinBitGroups(word & (end_bits ^ (end_bits - 1)));
+    }
+  }
   for (int shift = 0; offset < input_.size(); shift += 7) {
     const auto byte = static_cast<uint8_t>(input_[offset++]);
     if (shift == 63 && byte > 1) break;

@@ -100,6 +100,23 @@ TEST(CodecTest, RejectsEveryTruncationAndTrailingBytes) {
   EXPECT_FALSE(Decode<NewSchema>(encoded + "x").ok());
 }
 
+TEST(CodecTest, VarintsOfEveryLengthAreLeb128) {
+  for (int shift = 0; shift < 64; ++shift) {
+    for (const uint64_t pattern : {uint64_t{1} << 63, uint64_t{0x9e3779b97f4a7c15}, UINT64_MAX}) {
+      const uint64_t value = pattern >> shift;
+      std::string expected;
+      for (uint64_t rest = value; rest > 0; rest >>= 7)
+        expected += static_cast<char>(rest < 0x80 ? rest : rest | 0x80);
+      EXPECT_EQ(EncodeToString(value), expected);
+      EXPECT_EQ(*Decode<uint64_t>(expected), value);
+      EXPECT_FALSE(Decode<uint64_t>(expected.substr(0, expected.size() - 1)).ok());
+      // The decoder reads whole words unless the input ends.
+      const std::pair followed(value, UINT64_MAX);
+      EXPECT_EQ((*Decode<std::pair<uint64_t, uint64_t>>(EncodeToString(followed))), followed);
+    }
+  }
+}
+
 TEST(CodecTest, RejectsOutOfRangeValues) {
   EXPECT_FALSE(Decode<uint8_t>(EncodeToString(256U)).ok());
   EXPECT_FALSE(Decode<std::vector<NewSchema>>(EncodeToString(UINT64_MAX)).ok());
