@@ -22,6 +22,14 @@ class PrefixRemovingIterator final : public KeyValueIterator {
   size_t prefix_size_;
 };
 
+class EmptyIterator final : public KeyValueIterator {
+ public:
+  bool IsValid() const override { return false; }
+  void Next() override {}
+  std::string_view key() const override { return {}; }
+  std::string_view value() const override { return {}; }
+};
+
 }  // namespace
 
 RaftReplicaStores::PrefixedStore::PrefixedStore(RaftReplicaStores& owner, RaftKeySpace space)
@@ -50,10 +58,21 @@ std::optional<std::string> RaftReplicaStores::PrefixedStore::Get(std::string_vie
 
 void RaftReplicaStores::PrefixedStore::Scan(std::string_view begin, std::string_view end,
                                             Visitor visitor) {
+  VisitRows(begin, end, /*reads_store=*/true, visitor);
+}
+
+void RaftReplicaStores::PrefixedStore::ScanBufferedRows(std::string_view begin,
+                                                        std::string_view end, Visitor visitor) {
+  VisitRows(begin, end, /*reads_store=*/false, visitor);
+}
+
+void RaftReplicaStores::PrefixedStore::VisitRows(std::string_view begin, std::string_view end,
+                                                 bool reads_store, Visitor visitor) {
   const std::string full_begin = MakeKey(prefix_, begin);
   const std::string full_end = GetRangeEnd(end);
   if (full_begin >= full_end) return;
-  std::unique_ptr<KeyValueIterator> row = owner_.store_.Scan(full_begin, full_end);
+  std::unique_ptr<KeyValueIterator> row =
+      reads_store ? owner_.store_.Scan(full_begin, full_end) : std::make_unique<EmptyIterator>();
   row = owner_.previous_buffer_->MergeInto(std::move(row), full_begin, full_end);
   row = owner_.buffer_->MergeInto(std::move(row), full_begin, full_end);
   while (row->IsValid() && visitor(row->key().substr(prefix_.size()), row->value())) row->Next();

@@ -56,6 +56,7 @@ class RaftReplicaStores {
 
     std::optional<std::string> Get(std::string_view key) override;
     void Scan(std::string_view begin, std::string_view end, Visitor visitor) override;
+    void ScanBufferedRows(std::string_view begin, std::string_view end, Visitor visitor) override;
     std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view begin,
                                                    std::string_view end) override;
     void Put(std::string_view key, std::string value) override;
@@ -68,6 +69,7 @@ class RaftReplicaStores {
     // The result is valid until the next call.
     std::string_view AddPrefix(std::string_view key);
     std::string GetRangeEnd(std::string_view end) const;
+    void VisitRows(std::string_view begin, std::string_view end, bool reads_store, Visitor visitor);
     void SetValue(std::string_view key, RaftWriteBuffer::Value value);
 
     RaftReplicaStores& owner_;

@@ -33,6 +33,9 @@ class ShardStore {
   virtual std::optional<std::string> Get(std::string_view key) = 0;
   // Visits [begin, end) in key order. An empty `end` is unbounded.
   virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) = 0;
+  // Like Scan, but omits any row that would need a cursor of the key-value store. Replicas omit
+  // different rows, so the effect of a command must not depend on which.
+  virtual void ScanBufferedRows(std::string_view begin, std::string_view end, Visitor visitor) = 0;
   // A cursor over [begin, end) as of this call, which may be kept across co_await. Not callable
   // inside Apply.
   virtual std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view begin,

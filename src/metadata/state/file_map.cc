@@ -33,31 +33,55 @@ std::string MakePageKey(InodeId inode, const Segment& segment, uint64_t end_offs
   return MakeKey(kExtentTag, inode, segment.id, end_offset);
 }
 
+Page ExpandRuns(const ExtentPage& runs) {
+  Page page;
+  page.reserve(runs.size() + 2);  // An overwrite within an extent adds two.
+  for (const ExtentRun& run : runs) {
+    for (uint64_t index = 0; index < run.count; ++index)
+      page.emplace_back(run.first).file_offset += index * run.first.length;
+  }
+  return page;
+}
+
 // Visits the pages of `segment` that end after `offset`, until `visitor` returns false.
 void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
                absl::FunctionRef<bool(Page&)> visitor) {
   offset = std::max(offset, segment.begin);
   if (offset >= segment.end) return;
-  tables.Scan<ExtentPage>(
-      MakePageKey(inode, segment, offset + 1), MakePageKey(inode, segment, segment.end + 1),
-      [&](std::string_view /*key*/, const ExtentPage& runs) {
-        Page page;
-        page.reserve(runs.size());
-        for (ExtentRun run : runs) {
-          for (; run.count > 0; --run.count, run.first.file_offset += run.first.length)
-            page.push_back(run.first);
-        }
-        return visitor(page);
-      });
+  tables.Scan<ExtentPage>(MakePageKey(inode, segment, offset + 1),
+                          MakePageKey(inode, segment, segment.end + 1),
+                          [&](std::string_view /*key*/, const ExtentPage& runs) {
+                            Page page = ExpandRuns(runs);
+                            return visitor(page);
+                          });
+}
+
+// Returns the page that spans [begin, end) if it was written recently, and otherwise no extents.
+// Pages do not overlap, so it is the first that ScanPages would visit from `begin`.
+Page FindBufferedPage(Tables& tables, InodeId inode, const Segment& segment, uint64_t begin,
+                      uint64_t end) {
+  Page page;
+  tables.ScanBufferedRows(MakePageKey(inode, segment, end),
+                          MakePageKey(inode, segment, segment.end + 1),
+                          [&](std::string_view /*key*/, std::string_view value) {
+                            std::pair<uint64_t, ExtentRun> size_and_first_run;
+                            Decoder(value).Read(size_and_first_run);
+                            if (size_and_first_run.second.first.file_offset <= begin)
+                              page = ExpandRuns(*Decode<ExtentPage>(value));
+                            return false;
+                          });
+  return page;
 }
 
 uint64_t GetRunEnd(const ExtentRun& run) {
   return run.first.file_offset + (uint64_t{run.count} * run.first.length);
 }
 
-bool ContinuesRun(const ExtentRun& run, Extent extent) {
-  return std::exchange(extent.file_offset, run.first.file_offset) == GetRunEnd(run) &&
-         extent == run.first;
+bool ContinuesRun(const ExtentRun& run, const Extent& extent) {
+  if (extent.hash != run.first.hash) return false;
+  Extent next = run.first;
+  next.file_offset = GetRunEnd(run);
+  return extent == next;
 }
 
 // Returns how many of the non-empty `extents` belong in their first page.
@@ -88,7 +112,7 @@ void WritePage(Tables& tables, InodeId inode, const Segment& segment,
     if (!page.empty() && ContinuesRun(page.back(), extent)) {
       ++page.back().count;
     } else {
-      page.push_back({extent});
+      page.emplace_back().first = extent;
     }
   }
   tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
@@ -103,31 +127,30 @@ void WritePages(Tables& tables, InodeId inode, const Segment& segment,
   }
 }
 
-// Returns `extents` with [begin, end) replaced by the parts of `replacements` in that range.
-Page SpliceExtents(Tables& tables, Inode& inode, const Page& extents, uint64_t begin, uint64_t end,
+// Replaces [begin, end) of `extents` by the parts of `replacements` in that range.
+void SpliceExtents(Tables& tables, Inode& inode, Page& extents, uint64_t begin, uint64_t end,
                    const Page& replacements) {
-  Page result;
-  result.reserve(extents.size() + replacements.size() + 1);
-  Page suffix;
-  suffix.reserve(extents.size());
-  for (const Extent& extent : extents) {
+  const auto first = std::ranges::upper_bound(extents, begin, {}, &Extent::GetEnd);
+  const auto last = std::ranges::lower_bound(first, extents.end(), end, {}, &Extent::file_offset);
+  Page inserted;
+  inserted.reserve(replacements.size() + 2);
+  std::optional<Extent> suffix;
+  for (const Extent& extent : std::span(first, last)) {
     const bool has_prefix = extent.file_offset < begin;
     const bool has_suffix = extent.GetEnd() > end;
-    if (has_prefix) result.push_back(extent.Clip(0, begin));
-    if (has_suffix) suffix.push_back(extent.Clip(end, kMaxFileSize));
+    if (has_prefix) inserted.push_back(extent.Clip(0, begin));
+    if (has_suffix) suffix = extent.Clip(end, kMaxFileSize);
     if (has_prefix == has_suffix) tables.AddReference(extent.hash, has_prefix ? 1 : -1);
-    if (extent.file_offset < end && extent.GetEnd() > begin) {
-      inode.attributes.mapped_bytes -= extent.Clip(begin, end).length;
-    }
+    inode.attributes.mapped_bytes -= extent.Clip(begin, end).length;
   }
   for (const Extent& extent : replacements) {
     if (extent.file_offset >= end || extent.GetEnd() <= begin) continue;
-    result.push_back(extent.Clip(begin, end));
+    inserted.push_back(extent.Clip(begin, end));
     tables.AddReference(extent.hash, 1);
-    inode.attributes.mapped_bytes += result.back().length;
+    inode.attributes.mapped_bytes += inserted.back().length;
   }
-  result.insert(result.end(), suffix.begin(), suffix.end());
-  return result;
+  if (suffix) inserted.push_back(*suffix);
+  extents.insert(extents.erase(first, last), inserted.begin(), inserted.end());
 }
 
 // Consecutive pages of one segment, which stay decoded while the ascending ranges of a write fall
@@ -152,8 +175,12 @@ class PageWindow {
     Page extents = first == last ? Page() : std::move(*first);
     for (auto page = first == last ? last : first + 1; page != last; ++page)
       extents.insert(extents.end(), page->begin(), page->end());
-    extents = SpliceExtents(tables_, inode_, extents, begin, end, update.extents);
+    SpliceExtents(tables_, inode_, extents, begin, end, update.extents);
     auto position = pages_.erase(first, last);
+    if (!extents.empty() && CountFirstPageExtents(extents) == extents.size()) {
+      pages_.insert(position, std::move(extents));
+      return;
+    }
     for (std::span<const Extent> rest = extents; !rest.empty();) {
       const std::span<const Extent> page = rest.first(CountFirstPageExtents(rest));
       position = pages_.emplace(position, page.begin(), page.end()) + 1;
@@ -177,11 +204,17 @@ class PageWindow {
     Flush();
     segment_ = segment;
     offset_ = offset;
-    ScanPages(tables_, inode_.id, segment, offset, [&](Page& page) {
+    const auto add_page = [&](Page& page) {
       stored_ends_.push_back(GetPageEnd(page));
       pages_.push_back(std::move(page));
       return stored_ends_.back() < end;
-    });
+    };
+    // A cursor of the key-value store costs more than the rest of a small overwrite.
+    if (Page page = FindBufferedPage(tables_, inode_.id, segment, offset, end); !page.empty()) {
+      add_page(page);
+    } else {
+      ScanPages(tables_, inode_.id, segment, offset, add_page);
+    }
   }
 
   Tables& tables_;
@@ -211,7 +244,7 @@ void SplitPage(Tables& tables, Inode& inode, const Segment& segment, uint64_t of
     return false;
   });
   if (page.empty() || page.front().file_offset >= offset) return;
-  page = SpliceExtents(tables, inode, page, offset, offset, {});
+  SpliceExtents(tables, inode, page, offset, offset, {});
   const auto middle = std::ranges::lower_bound(page, offset, {}, &Extent::file_offset);
   WritePages(tables, inode.id, segment, {page.begin(), middle});
   WritePages(tables, inode.id, segment, {middle, page.end()});
@@ -323,8 +356,7 @@ void ReplaceRange(Tables& tables, Inode& inode, const RangeUpdate& update, PageW
     for (const Segment& segment : ListSegments(inode)) window.ReplaceInSegment(segment, update);
     return;
   }
-  inode.inline_extents =
-      SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
+  SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
   if (inode.inline_extents.size() > kMaxInlineExtentCount) {
     WritePages(tables, inode.id, ListSegments(inode).back(), inode.inline_extents);
     inode.inline_extents.clear();

@@ -69,6 +69,9 @@ class Tables {
       return visitor(key, *Decode<Value>(value));
     });
   }
+  void ScanBufferedRows(std::string_view begin, std::string_view end, ShardStore::Visitor visitor) {
+    store_.ScanBufferedRows(begin, end, visitor);
+  }
   // Calls `visitor(key, value)` for all keys that start with `prefix`.
   template <typename Value, typename Visitor>
   void VisitPrefix(std::string_view prefix, Visitor visitor) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 #include "metadata/state/commands.h"
 #include "metadata/state/file_map.h"
@@ -24,6 +25,12 @@ class MemoryShardStore final : public ShardStore {
       if ((!end.empty() && row->first >= end) || !visitor(row->first, row->second)) return;
     }
   }
+  // Omits about half of the rows, and other ones in each call.
+  void ScanBufferedRows(std::string_view begin, std::string_view end, Visitor visitor) override {
+    for (auto row = values_.lower_bound(begin); row != values_.end() && row->first < end; ++row) {
+      if (random_() % 2 == 0 && !visitor(row->first, row->second)) return;
+    }
+  }
   std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view /*begin*/,
                                                  std::string_view /*end*/) override {
     ADD_FAILURE() << "commands must not open iterators";
@@ -43,6 +50,7 @@ class MemoryShardStore final : public ShardStore {
   size_t scanned_row_count = 0;
 
  private:
+  std::mt19937 random_{1};
   std::set<std::string, std::less<>> deleted_keys_;
   std::map<std::string, std::string, std::less<>> values_;
 };

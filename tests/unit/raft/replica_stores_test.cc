@@ -14,6 +14,7 @@ TEST_P(ReplicaStoresTest, ReadsMatchAModelWhileWorkersWriteBatches) {
   ShardStore& store = stores.local();
   const auto pick_key = [&] { return std::to_string(random_.GenerateBelow(20)); };
   Rows expected;
+  size_t buffered_row_count = 0;
   for (int step = 0; step < 5000; ++step) {
     const std::string key = pick_key();
     const uint64_t choice = random_.GenerateBelow(100);
@@ -36,6 +37,11 @@ TEST_P(ReplicaStoresTest, ReadsMatchAModelWhileWorkersWriteBatches) {
         return true;
       });
       ASSERT_EQ(rows, std::vector(expected.lower_bound(key), expected.lower_bound(end)));
+      store.ScanBufferedRows(key, end, [&](std::string_view row_key, std::string_view value) {
+        EXPECT_EQ(std::ranges::count(rows, Rows::value_type(row_key, value)), 1) << row_key;
+        ++buffered_row_count;
+        return true;
+      });
     } else if (choice < 96) {
       stores.StartWriteIfLarge(kKiB);
     } else if (choice < 99) {
@@ -48,6 +54,7 @@ TEST_P(ReplicaStoresTest, ReadsMatchAModelWhileWorkersWriteBatches) {
       ASSERT_EQ(rows, expected);
     }
   }
+  EXPECT_GT(buffered_row_count, 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicaStoresTest, testing::Range<uint64_t>(0, 10));
