@@ -2,8 +2,7 @@
 
 from collections import Counter
 
-from harness.redundancy import MIN_CODED_SIZE
-
+MIN_CODED_SIZE = 2048
 FSCK_PROMISES = {
     "missing_chunks": "integrity",
     "corrupt_replicas": "exact replicas",
