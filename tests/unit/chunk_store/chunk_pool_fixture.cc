@@ -1,11 +1,14 @@
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
+#include <ranges>
 #include <set>
 
 #include "chunking/hash.h"
 #include "control/node_requests.h"
 #include "control/pool_layout.h"
+#include "protocol/control.h"
 #include "protocol/references.h"
+#include "protocol/shard_admin.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -27,7 +30,7 @@ void ChunkPoolTest::StartPool(const ChunkPoolOptions& options) {
     layout.nodes.push_back({.id = {index + 1}, .name = name, .address = name + ":7400"});
     nodes_.push_back(&simulator_.AddProcess(name, {.loop_count = 2}));
   }
-  map_ = TakeValue(CreateInitialShardMap(layout));
+  map_ = seed_map_ = TakeValue(CreateInitialShardMap(layout));
   for (size_t index = 0; index < nodes_.size(); ++index) StartNode(index);
   if (options.replica_count == 1) {
     ASSERT_OK(CollectValues(Await(CallNodes(*endpoint_, map_.nodes, BootstrapRequest{}))).status());
@@ -41,7 +44,7 @@ void ChunkPoolTest::StartPool(const ChunkPoolOptions& options) {
 }
 
 void ChunkPoolTest::StartNode(size_t index) {
-  NodeOptions options{.id = map_.nodes[index].id, .seed_map = map_};
+  NodeOptions options{.id = map_.nodes[index].id, .seed_map = seed_map_};
   options.memory_bytes = options_.memory_bytes;
   options.index_memory_bytes = 32 * kKiB;
   options.capacity_bytes = options_.capacity_bytes;
@@ -74,6 +77,34 @@ size_t ChunkPoolTest::FindLeader() {
 void ChunkPoolTest::MoveLeader(size_t index) {
   for (size_t leader = FindLeader(); leader != index; leader = FindLeader()) {
     std::ignore = CallNode(leader, {}, MoveLeaderRequest{GetShard(), map_.nodes[index].id});
+  }
+}
+
+void ChunkPoolTest::SplitShard(ShardId shard) {
+  const ShardMap map = TakeValue(Await(router_->Call(kControlShard, SplitShardRequest{shard})));
+  map_.chunk_shards = map.chunk_shards;
+  router_->UpdateShardMap(map);
+}
+
+void ChunkPoolTest::WaitForSplits() {
+  const auto is_finished = [this](size_t index) {
+    std::set<ShardId> expected_shards;
+    for (const ShardInfo& shard : map_.chunk_shards) {
+      if (shard.HasReplicaOn(map_.nodes[index].id)) expected_shards.insert(shard.id);
+    }
+    for (const ChunkShardStatistics& shard : GetNodeStatistics(index).shards) {
+      if (shard.is_estimate || expected_shards.erase(shard.shard) == 0) return false;
+    }
+    return expected_shards.empty();
+  };
+  for (const TimePoint deadline = GetTime() + 2min;; simulator_.RunFor(100ms)) {
+    ASSERT_LT(GetTime(), deadline);
+    const auto placement = TakeValue(Await(router_->Call(kControlShard, CheckPlacementRequest{})));
+    map_.chunk_shards = placement.map.chunk_shards;
+    if (placement.is_settled &&
+        std::ranges::all_of(std::views::iota(size_t{0}, nodes_.size()), is_finished)) {
+      return;
+    }
   }
 }
 

@@ -38,6 +38,10 @@ class ChunkPoolTest : public SimulationTest {
   size_t FindLeader();
   void MoveLeader(size_t index);
   ShardId GetShard() const { return map_.chunk_shards.front().id; }
+  // Returns once the control group has committed the split, and updates `map_`.
+  void SplitShard(ShardId shard);
+  // Waits until the nodes have exactly the chunk shard replicas of the map, with exact counts.
+  void WaitForSplits();
 
   TestChunks MakeChunks(size_t count, size_t size = 8 * kKiB);
   static EncodedChunk MakeChunk(std::string bytes);
@@ -84,6 +88,7 @@ class ChunkPoolTest : public SimulationTest {
   }
 
   ChunkPoolOptions options_;
+  ShardMap seed_map_;
   ShardMap map_;
   std::vector<SimulatedProcess*> nodes_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::Create(environment_);

@@ -5,6 +5,8 @@
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
+#include "protocol/shard_admin.h"
+#include "protocol/shard_split.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/simulation_test.h"
 #include "unit/pool/snapshot_fixture.h"
@@ -164,6 +166,28 @@ TEST_P(DataLossTest, UnfinishedRecountFreesNoContainer) {
   simulator_.RunFor(20s);
   ASSERT_OK(CollectGarbage());
   ExpectFile("/file", content);
+}
+
+TEST_P(DataLossTest, ChildrenAdoptTheRecordsOfTheirParentAfterTheStoreIsLost) {
+  StartCluster({.replica_count = 1, .chunk_shard_count = 1});
+  WriteFile("/old", old_content_ + new_content_);
+  const ShardInfo& shard = map_.chunk_shards.front();
+  for (const ShardId id : {shard.id, GetChildShards(shard.id).back()})
+    ASSERT_OK(Await(cluster_->router().Call(kControlShard, SplitShardRequest{id})));
+  const std::string content = random_.GenerateBytes(kMiB);
+  WriteFile("/new", content);
+  RunEpoch();
+  SimulatedNode& holder = GetNode(shard.nodes.front());
+  holder.process().Kill();
+  ASSERT_OK(Await(holder.process().disk().OpenFile("/data/store.damaged", {.create = true})));
+  holder.Start();
+  simulator_.RunFor(10s);
+  AcceptDataLoss(shard.nodes.front());
+  simulator_.RunFor(20s);
+  ASSERT_OK(CollectGarbage());
+  ExpectFile("/old", old_content_ + new_content_);
+  ExpectFile("/new", content);
+  ExpectCleanAudit();
 }
 
 TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
