@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how long a split pauses a chunk shard, for several sizes of its index.
 
-It needs `ninja -C build split_pause`. Each size starts a new local cluster with one chunk shard.
+It needs `ninja -C build split_pause`. Each size starts a new local cluster of three nodes.
 """
 
 import argparse
@@ -9,11 +9,11 @@ from pathlib import Path
 
 from local_cluster import BUILD_DIRECTORY, run_command, start_cluster
 
-CLUSTER_FLAGS = ("--hosts=0", "--chunk-shards=1", "--metadata-shards=1", "--gc-interval=24h")
+CLUSTER_FLAGS = ("--hosts=0", "--metadata-shards=1", "--gc-interval=24h")
 
 
 def measure_split(directory: Path | None, chunk_count: int, flags: list[str]) -> None:
-    with start_cluster(directory, *CLUSTER_FLAGS, "--shard-split-size=0") as cluster:
+    with start_cluster(directory, *CLUSTER_FLAGS) as cluster:
         cluster.wait_until_healthy()
         (config_path,) = (cluster.directory / "config" / "node-0").glob("*.toml")
         output = run_command(BUILD_DIRECTORY / "split_pause", config_path, chunk_count, *flags)

@@ -1,4 +1,4 @@
-// Fills the only chunk shard of a new pool with tiny referenced chunks, and splits it under a load
+// Fills the first chunk shard of a new pool with tiny referenced chunks, and splits it under a load
 // of uploads and reads. Prints the longest request before and during the split. shard_split.py runs
 // it.
 
@@ -17,6 +17,7 @@
 #include "protocol/control.h"
 #include "protocol/metadata.h"
 #include "protocol/shard_admin.h"
+#include "protocol/shard_split.h"
 #include "transfer/chunk_fetcher.h"
 #include "transfer/chunk_uploader.h"
 
@@ -68,13 +69,12 @@ class SplitBenchmark {
     const double baseline_seconds = std::exchange(max_upload_seconds_, 0);
     max_read_seconds_ = 0;
     const Stopwatch stopwatch;
-    const SplitShardRequest request{router_.GetShardMap()->chunk_shards.front().id};
+    const SplitShardRequest request{shard_.id};
     router_.UpdateShardMap(HIVEFS_CO_TRY(co_await router_.Call(kControlShard, request)));
-    const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
-    for (const ShardInfo& shard : map->chunk_shards) {
+    for (const ShardId child : GetChildShards(shard_.id)) {
       for (bool is_estimate = true; is_estimate; co_await SleepFor(kRequestInterval)) {
         const ChunkShardStatistics statistics =
-            HIVEFS_CO_TRY(co_await router_.Call(shard.id, GetChunkShardStatisticsRequest{}));
+            HIVEFS_CO_TRY(co_await router_.Call(child, GetChunkShardStatisticsRequest{}));
         is_estimate = statistics.is_estimate.has_value();
       }
     }
@@ -88,6 +88,12 @@ class SplitBenchmark {
   }
 
  private:
+  // Appends to `bytes` until their hash belongs to the shard.
+  Buffer MakeChunk(std::string bytes) const {
+    while (ComputeChunkHash(bytes).GetPrefix() >= shard_.range_end) bytes.push_back(0);
+    return Buffer::FromString(std::move(bytes));
+  }
+
   Task<Status> StoreChunks(std::vector<Buffer> buffers) {
     const auto load_chunks = [&](std::vector<size_t> indexes) -> Task<Result<BufferList>> {
       BufferList selected;
@@ -105,7 +111,7 @@ class SplitBenchmark {
       PrepareRequest prepare{.mount = kMount, .prepare_id = ++prepare_count_};
       std::vector<Buffer> buffers;
       while (buffers.size() < kFillBatchChunkCount && chunk_count_ < end) {
-        buffers.push_back(Buffer::FromString(MakeKey(chunk_count_++)));
+        buffers.push_back(MakeChunk(MakeKey(chunk_count_++)));
         prepare.hashes.push_back(ComputeChunkHash(buffers.back().view()));
       }
       HIVEFS_CO_TRY(co_await router_.Call(metadata_shard, prepare));
@@ -117,13 +123,13 @@ class SplitBenchmark {
   Task<> UploadChunk() {
     std::string bytes;
     while (bytes.size() < 64 * kKiB) bytes += MakeKey(GenerateRandom());
-    TakeValue(co_await StoreChunks(BufferList(1, Buffer::FromString(std::move(bytes)))));
+    TakeValue(co_await StoreChunks(BufferList(1, MakeChunk(std::move(bytes)))));
   }
 
   Task<> ReadChunk() {
-    const std::string expected = MakeKey(GenerateRandom() % chunk_count_);
-    const Buffer bytes = TakeValue(co_await fetcher_.ReadChunk(ComputeChunkHash(expected)));
-    HIVEFS_CHECK(bytes.view() == expected);
+    const Buffer expected = MakeChunk(MakeKey(GenerateRandom() % chunk_count_));
+    const Buffer bytes = TakeValue(co_await fetcher_.ReadChunk(ComputeChunkHash(expected.view())));
+    HIVEFS_CHECK(bytes == expected);
   }
 
   Task<> RepeatRequest(Task<> (SplitBenchmark::*send_request)(), double& max_seconds) {
@@ -135,6 +141,7 @@ class SplitBenchmark {
   }
 
   ShardRouter& router_;
+  const ShardInfo shard_ = router_.GetShardMap()->chunk_shards.front();
   ChunkUploader uploader_;
   ChunkFetcher fetcher_;
   uint64_t chunk_count_ = 0;
