@@ -67,11 +67,15 @@ Task<> Reconciler::OpenLostShards() {
 }
 
 Task<> Reconciler::FollowShardMap() {
-  while (true) {
-    if (!co_await AwaitFor(kPeerFetchInterval, apply_requested_.Wait())) {
+  for (std::shared_ptr<const ShardMap> attempted_map = applied_map_;;) {
+    // A split that has arrived during the last attempt pauses its range until the next one.
+    const bool has_new_split = components_.router->GetShardMap()->chunk_shards.size() !=
+                               attempted_map->chunk_shards.size();
+    if (!has_new_split && !co_await AwaitFor(kPeerFetchInterval, apply_requested_.Wait())) {
       co_await ExchangeShardMapWithPeer();
     }
-    if (applied_map_ == components_.router->GetShardMap() && !has_deferred_replicas_) continue;
+    attempted_map = components_.router->GetShardMap();
+    if (applied_map_ == attempted_map && !has_deferred_replicas_) continue;
     const Status outcome = co_await ApplyShardMap();
     if (!outcome.ok()) spdlog::error("cannot apply the shard map: {}", outcome.message());
   }

@@ -27,13 +27,13 @@ class ChunkTableTest : public SeededSimulationTest {
     return hash;
   }
 
-  void OpenTable() {
+  void OpenTable(PrefixRange range = kAllPrefixes) {
     store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
     stores_ = std::make_unique<RaftReplicaStores>(environment_, *store_, ShardId{1},
                                                   RaftAppliedRecord(), [] {});
     runs_ = std::make_unique<RunDirectory>(disk_, "/index");
     table_ = std::make_unique<ChunkTable>(environment_, *runs_, stores_->local(), ShardId{1},
-                                          IndexMemory{.flush_bytes = 2 * kKiB});
+                                          IndexMemory{.flush_bytes = 2 * kKiB}, range);
   }
 
   void ChangeRandomValues() {
@@ -90,11 +90,11 @@ class ChunkTableTest : public SeededSimulationTest {
     co_return (co_await store_->Flush()).ok();
   }
 
-  void RestartAfterPowerCut() {
+  void RestartAfterPowerCut(PrefixRange range = kAllPrefixes) {
     table_.reset();
     store_.reset();
     disk_.CutPower();
-    OpenTable();
+    OpenTable(range);
   }
 
   size_t CountRunFiles() {
@@ -109,6 +109,33 @@ class ChunkTableTest : public SeededSimulationTest {
   std::unique_ptr<RunDirectory> runs_;
   std::unique_ptr<ChunkTable> table_;
 };
+
+TEST_P(ChunkTableTest, ChildHidesTheOtherRowsAndKeepsTheRunsOfItsSibling) {
+  RunWorkload(200);
+  simulator_.RunFor(1s);
+  CountRunFiles();
+  Await(FlushStore());
+  const std::vector<std::string> parent_runs = *Await(disk_.ListDirectory("/index"));
+  const auto begin = static_cast<uint32_t>(random_.GenerateBelow(kHashPrefixCount / 2));
+  const PrefixRange range{begin, begin + (kHashPrefixCount / 4)};
+  const auto is_hidden = [&](const auto& row) { return !range.Contains(row.first); };
+  RestartAfterPowerCut(range);
+  constexpr ShardId kSibling{2};
+  for (const std::string& name : parent_runs)
+    runs_->RetainRun(kSibling, RunId{std::stoull(name, nullptr, 16)});
+
+  std::erase_if(expected_[kLocationColumn], is_hidden);
+  CheckLookups();
+  table_->SetEntryRange(range);
+  std::erase_if(expected_[kEntryColumn], is_hidden);
+  CheckLookups();
+  EXPECT_TRUE(ReadColumns() == expected_);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(CountRunFiles(), parent_runs.size() + 1);
+  runs_->ReleaseShard(kSibling);
+  EXPECT_EQ(CountRunFiles(), 1);
+  CheckLookups();
+}
 
 TEST_P(ChunkTableTest, PowerCutLeavesTheStateOfAWrittenBatch) {
   for (int round = 0; round < 20; ++round) {

@@ -38,6 +38,7 @@ class RaftTestCluster {
   // Starts in the background, unless the node runs.
   void StartNode(uint32_t node);
   Task<Status> OpenGroup(uint32_t node, RaftHost& host, ShardId shard);
+  StateMachineFactory MakeFactory(uint32_t node);
   // Splits every shard. A node clones its replicas in CloneReplicas, or perhaps as it starts.
   void SplitShards() { ++split_count_; }
   Task<> CloneReplicas(uint32_t node, RaftHost& host);
@@ -63,7 +64,6 @@ class RaftTestCluster {
   };
 
   Task<Status> RunNode(uint32_t node);
-  StateMachineFactory MakeFactory(uint32_t node);
 
   Simulator& simulator_;
   const RaftTestClusterOptions options_;

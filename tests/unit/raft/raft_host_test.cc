@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/shard_split.h"
 #include "raft/rpc.h"
 #include "raft/store_keys.h"
 #include "simulation/simulation_test.h"
@@ -53,6 +54,12 @@ class RaftHostTest : public SimulationTest {
   Result<uint64_t> ConfirmDisk(uint32_t node, bool accept_data_loss = false) {
     return cluster_->CallHost(node,
                               [&](RaftHost& host) { return host.ConfirmDisk(accept_data_loss); });
+  }
+
+  Status OpenGroup(uint32_t node, ShardId shard) {
+    return cluster_->CallHost(node, [&](RaftHost& host) {
+      return host.OpenGroup(shard, {}, cluster_->MakeFactory(node));
+    });
   }
 
   Status ChangeVoters(uint32_t leader, const std::vector<NodeId>& voters) {
@@ -474,6 +481,30 @@ TEST_F(RaftHostTest, RemovedReplicaRejoins) {
   EXPECT_TRUE(cluster_->GetStatus(3).voters.empty());
   ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 3, 4})));
   ExpectCatchUp(3);
+}
+
+TEST_F(RaftHostTest, NodeStoresOneReplicaForEachHash) {
+  StartCluster();
+  const std::array<ShardId, 2> children = GetChildShards(kShard);
+  EXPECT_EQ(OpenGroup(3, children[0]).code(), ErrorCode::kFailedPrecondition);
+  cluster_->SplitShards();
+  cluster_->CallHost(3, [&](RaftHost& host) { return cluster_->CloneReplicas(3, host); });
+  EXPECT_THAT(cluster_->FindHost(3)->ListStoredGroups(), testing::ElementsAreArray(children));
+  for (const ShardId child : children)
+    ASSERT_OK(cluster_->CallHost(3, [&](RaftHost& host) { return host.RemoveGroup(child); }));
+  GetProcess(3).CutPower();
+  cluster_->StartNode(3);
+  EXPECT_EQ(OpenGroup(3, kShard).code(), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(RaftHostTest, ChildInheritsTheTombstoneOfItsParent) {
+  StartCluster({.node_count = 4});
+  ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 2, 4})));
+  const uint64_t term = cluster_->GetStatus(3).term;
+  ASSERT_OK(cluster_->CallHost(3, [](RaftHost& host) { return host.RemoveGroup(kShard); }));
+  const ShardId grandchild = GetChildShards(GetChildShards(kShard)[0])[1];
+  ASSERT_OK(OpenGroup(3, grandchild));
+  EXPECT_EQ(cluster_->GetStatus(3, grandchild).term, term);
 }
 
 TEST_F(RaftHostTest, H17RestoredDiskWaitsForOnlyOtherCurrentNode) {

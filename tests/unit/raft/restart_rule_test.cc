@@ -40,6 +40,22 @@ TEST_F(RaftRestartRuleTest, EmptyDiskWaitsForAllVoters) {
   ExpectStallUntilLastCopyReturns(RaftCoreCluster::MakeEmptyDisk());
 }
 
+// The recovery has adopted the term as already voted in, and that is not yet written.
+TEST(RaftCloneTest, ChildKeepsTheUnwrittenVoteOfItsParent) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    RaftCoreCluster cluster(3, 3, seed);
+    const RaftCoreCluster::DiskImage backup = cluster.CopyDisk(2);
+    cluster.RunFor(1s);
+    cluster.SetDiskStalled(2, true);
+    cluster.RestartWithDisk(2, backup);
+    cluster.RunFor(1s);
+    cluster.CloneReplica(2, /*split_count=*/1);
+    const RaftParentState state = cluster.GetCore(2).GetParentState().value_or(RaftParentState());
+    EXPECT_EQ(state.term, cluster.GetCore(1).term());
+    EXPECT_TRUE(state.vote);
+  }
+}
+
 TEST_F(RaftRestartRuleTest, H17LeaderSyncsBeforeItResponds) {
   const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
   cluster_.SetDiskStalled(1, true);
