@@ -47,6 +47,17 @@ class MetricWriter {
     text_ += fmt::format("{} {}\n", family, value);
   }
 
+  // Omits the projects for which `get_value` returns nullopt. Their names need no escaping.
+  void AddProjectMetric(std::string_view name, const std::vector<ProjectReport>& projects,
+                        std::optional<uint64_t> (*get_value)(const ProjectReport&),
+                        std::string_view help) {
+    const std::string family = AddFamily(name, "gauge", help);
+    for (const ProjectReport& project : projects) {
+      if (const std::optional<uint64_t> value = get_value(project))
+        text_ += fmt::format("{}{{project=\"{}\"}} {}\n", family, project.info.name, *value);
+    }
+  }
+
   // Omits the operations and errors that have not occurred.
   void AddRequestMetrics(RequestProtocol protocol) {
     const auto operations = ListRequestMetrics(protocol);
@@ -148,6 +159,30 @@ void AddCapacityMetrics(const PoolStatus& status, MetricWriter& writer) {
                    "What moves have yet to copy.");
 }
 
+std::optional<uint64_t> FindLimit(uint64_t limit) {
+  return limit == 0 ? std::nullopt : std::optional(limit);
+}
+
+void AddProjectMetrics(const std::vector<ProjectReport>& projects, MetricWriter& writer) {
+  if (projects.empty()) return;
+  writer.AddProjectMetric(
+      "project_used_bytes", projects,
+      [](const ProjectReport& project) { return std::optional(project.usage.mapped_bytes); },
+      "A project's file data, before deduplication.");
+  writer.AddProjectMetric(
+      "project_inodes", projects,
+      [](const ProjectReport& project) { return std::optional(project.usage.inode_count); },
+      "A project's files and directories.");
+  writer.AddProjectMetric(
+      "project_max_bytes", projects,
+      [](const ProjectReport& project) { return FindLimit(project.info.limits.max_bytes); },
+      "A project's size limit.");
+  writer.AddProjectMetric(
+      "project_max_inodes", projects,
+      [](const ProjectReport& project) { return FindLimit(project.info.limits.max_inode_count); },
+      "A project's inode limit.");
+}
+
 }  // namespace
 
 std::string FormatNodeMetrics(const NodeReport& report) {
@@ -187,6 +222,7 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   writer.AddMetric("under_replicated_chunks", missing.chunk_count, "Chunks that lack a copy.");
   writer.AddMetric("missing_copy_bytes", missing.byte_count, "Disk space that healing needs.");
   AddCapacityMetrics(status, writer);
+  AddProjectMetrics(status.projects, writer);
   if (status.control) {
     const GcProgress& gc = status.control->gc;
     writer.AddMetric("gc_epochs_total", gc.finished_epoch, "Finished GC epochs.");

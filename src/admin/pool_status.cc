@@ -117,6 +117,15 @@ Task<> CollectMetadataStatus(ShardRouter& router, PoolStatus& status) {
   }
 }
 
+Task<> CollectProjectReports(ShardRouter& router, PoolStatus& status) {
+  if (!CheckProjectLevels(status.map).ok()) co_return;
+  auto reply =
+      co_await router.Call(kControlShard, ListProjectsRequest{}, GetTime() + kRequestTimeout);
+  if (!reply.ok() || !reply->is_usage_current) co_return;
+  status.projects = std::move(reply->projects);
+  std::erase_if(status.projects, [](const auto& project) { return project.info.name.empty(); });
+}
+
 }  // namespace
 
 std::string_view GetHealthName(PoolHealth health) {
@@ -184,6 +193,7 @@ Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
   if (status.leaderless_shards.empty()) {
     auto snapshots = co_await SurveySnapshots(router, kRootProject, kRequestTimeout);
     if (snapshots.ok()) status.snapshots = *std::move(snapshots);
+    co_await CollectProjectReports(router, status);
   }
   status.capacity = ComputePoolCapacity(status.map, status.reports);
   status.moves = ForecastMoves(status.map, status.reports);

@@ -14,6 +14,7 @@
 #include "node_status/pool_space.h"
 #include "protocol/control.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/project.h"
 
 namespace hivefs {
 
@@ -69,6 +70,7 @@ struct PoolStatus {
   std::optional<std::vector<HostSummary>> hosts;  // Also needs an administrator's credential.
   std::string host_error;                         // Why `hosts` is absent despite that.
   std::optional<SnapshotSurvey> snapshots;        // Also needs an administrator's credential.
+  std::vector<ProjectReport> projects;            // Also needs an administrator's credential.
 };
 
 // Asks every node directly, so it answers within seconds also when no shard has a leader.

@@ -4,6 +4,7 @@
 
 #include "admin/formatting.h"
 #include "admin/host_warnings.h"
+#include "admin/projects.h"
 #include "admin/recovery_warnings.h"
 #include "admin/redundancy_warnings.h"
 #include "admin/snapshots.h"
@@ -115,6 +116,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
                         "garbage collection is delayed: " + status.control->gc_error,
                         "It retries by itself. If this persists, read the logs of the nodes."});
   }
+  CheckProjects(status.projects, warnings);
   if (status.snapshots) CheckSnapshots(*status.snapshots, warnings);
   std::ranges::sort(warnings, [](const PoolWarning& left, const PoolWarning& right) {
     return std::tie(right.health, left.code, left.message) <

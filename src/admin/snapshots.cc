@@ -5,7 +5,7 @@
 #include <fmt/chrono.h>
 
 #include "admin/pool_status.h"
-#include "admin/upgrade.h"
+#include "admin/projects.h"
 #include "config/quantity.h"
 
 namespace hivefs {
@@ -47,15 +47,7 @@ std::vector<std::string> ListSpaceHolders(const SnapshotSurvey& survey) {
 }  // namespace
 
 Task<Status> RequireSnapshotLevels(ShardRouter& router) {
-  HIVEFS_CO_TRY(co_await RequireNodeLevel(router, kLevel1, "a snapshot"));
-  if (CheckSnapshotLevels(*router.GetShardMap()).ok()) co_return Status();
-  const UpgradeStatus upgrade = co_await CollectUpgradeStatus(router);
-  Status status = CheckSnapshotLevels(*router.GetShardMap());
-  if (status.ok() || !upgrade.hosts.ok()) co_return status;
-  const std::vector<std::string> hosts = DescribeBlockingHosts(*upgrade.hosts);
-  if (hosts.empty()) co_return status;
-  co_return MakeError(status.code(), "{}. These hosts hold the level back:\n  {}", status.message(),
-                      fmt::join(hosts, "\n  "));
+  return RequireProjectLevels(router, "a snapshot");
 }
 
 Result<SnapshotSchedule> ParseSnapshotSchedule(std::string_view text) {

@@ -5,6 +5,7 @@
 #include "audit/inode_graph.h"
 #include "audit/namespace_repair.h"
 #include "audit/tally_join.h"
+#include "protocol/project.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs::audit {
@@ -32,6 +33,19 @@ Task<Status> CheckDirectories(ShardRouter& router, const std::vector<DirectorySu
   for (const InodeId id : directories) {
     findings.AddInodeProblem({id, "is its own ancestor"});
     findings.suspect_inodes.push_back(id);
+  }
+  co_return Status();
+}
+
+Task<Status> CheckProjectUsage(ShardRouter& router, ShardId shard, AuditFindings& findings) {
+  if (!CheckProjectLevels(*router.GetShardMap()).ok()) co_return Status();
+  const auto mismatches = HIVEFS_CO_TRY(co_await router.Call(shard, RecountUsageRequest{}));
+  for (const auto& [project, recorded, counted] : mismatches) {
+    findings.AddInodeProblem(
+        {GetProjectRoot(project),
+         fmt::format("is a project with {} bytes in {} inodes on shard {}, which records {} in {}",
+                     counted.mapped_bytes, counted.inode_count, shard, recorded.mapped_bytes,
+                     recorded.inode_count)});
   }
   co_return Status();
 }
@@ -139,6 +153,7 @@ Task<Result<AuditFindings>> AuditMetadataShard(ShardRouter& router, ShardInfo sh
       }
     }
   }
+  HIVEFS_CO_TRY(co_await CheckProjectUsage(router, shard.id, findings));
   for (InodeId last;;) {
     const std::vector<DirectorySummary> summaries =
         HIVEFS_CO_TRY(co_await router.Call(shard.id, ListDirectoriesRequest{last}));

@@ -1,12 +1,7 @@
-#include <linux/magic.h>
-#include <sys/stat.h>
-#include <sys/statfs.h>
-
-#include <filesystem>
-
 #include "admin/file_report.h"
 #include "admin/formatting.h"
 #include "cli/pool_command.h"
+#include "cli/pool_path.h"
 #include "config/quantity.h"
 
 namespace hivefs {
@@ -19,23 +14,6 @@ struct InfoArguments {
   uint32_t max_extent_count = 1000;
   bool use_json = false;
 };
-
-// Removes the mount point from a path inside a local mount, and returns any other path unchanged.
-std::string ConvertToPoolPath(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::path local_path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
-  for (auto ancestor = local_path; ancestor.has_relative_path();
-       ancestor = ancestor.parent_path()) {
-    struct stat attributes{};
-    struct statfs filesystem{};
-    if (stat(ancestor.c_str(), &attributes) == 0 && attributes.st_ino == kRootInode.value &&
-        statfs(ancestor.c_str(), &filesystem) == 0 && filesystem.f_type == FUSE_SUPER_MAGIC) {
-      return ("/" / local_path.lexically_relative(ancestor)).lexically_normal();
-    }
-  }
-  return path;
-}
 
 JsonValue ConvertReportToJson(const std::string& path, const FileReport& report) {
   JsonValue extents = JsonValue::array();

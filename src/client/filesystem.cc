@@ -141,8 +141,15 @@ HostStatus Filesystem::GetHostStatus() {
   return status;
 }
 
-Task<Result<FilesystemSpace>> Filesystem::GetSpace() {
-  co_return co_await BeginOperation().space.GetSpace();
+Task<Result<FilesystemSpace>> Filesystem::GetSpace(InodeId inode) {
+  HostComponents& host = BeginOperation();
+  ProjectId project;
+  if (inode && inode != kRootInode &&
+      CheckProjectLevels(*host.context.router->GetShardMap()).ok()) {
+    const Result<HostInodePointer> known = co_await host.reader.GetKnownInode(inode);
+    if (known.ok()) project = (*known)->state.GetProject();
+  }
+  co_return co_await host.space.GetSpace(project);
 }
 
 }  // namespace hivefs

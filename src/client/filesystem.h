@@ -61,7 +61,8 @@ class Filesystem {
   HostStatus GetHostStatus();
   // How often an eviction or a refusal has cost this mount some ownerships.
   uint64_t GetLossCount() const;
-  Task<Result<FilesystemSpace>> GetSpace();
+  // Reports the limits and usage of the project of `inode`, if that has limits.
+  Task<Result<FilesystemSpace>> GetSpace(InodeId inode = {});
 
   // Names.
   Task<Result<EntryReply>> Lookup(InodeId parent, std::string name);

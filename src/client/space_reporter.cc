@@ -25,7 +25,27 @@ Task<Result<FilesystemSpace>> SpaceReporter::GetSpace() {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   const StorageSpace pool_space = ComputeSpace();
   FilesystemSpace space{pool_space.capacity_bytes, pool_space.available_bytes};
+  space.free_bytes = space.available_bytes;
   for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
+  co_return space;
+}
+
+Task<Result<FilesystemSpace>> SpaceReporter::GetSpace(ProjectId project) {
+  FilesystemSpace space = HIVEFS_CO_TRY(co_await GetSpace());
+  if (project == kRootProject) co_return space;
+  const auto reply = co_await router_.Call(kControlShard, GetProjectSpaceRequest{project},
+                                           GetTime() + kQueryTimeout);
+  if (reply.ok()) project_spaces_[project] = *reply;
+  const auto& [limits, usage] = project_spaces_[project];
+  if (limits.max_bytes != 0) {
+    const uint64_t remaining_bytes =
+        limits.max_bytes - std::min(limits.max_bytes, usage.mapped_bytes);
+    space.total_bytes = limits.max_bytes;
+    space.free_bytes = remaining_bytes;
+    space.available_bytes = std::min(space.available_bytes, remaining_bytes);
+  }
+  if (limits.HasAnyLimit()) space.inode_count = usage.inode_count;
+  space.max_inode_count = limits.max_inode_count;
   co_return space;
 }
 

@@ -5,6 +5,7 @@
 #include "client/inodes/filesystem_types.h"
 #include "node_status/node_status_cache.h"
 #include "node_status/pool_space.h"
+#include "protocol/project.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
@@ -17,6 +18,8 @@ class SpaceReporter {
   // Returns within a second, with the last known figures of the nodes that do not answer.
   // While it knows none, it waits for the hive, unless the hive refuses this host's connections.
   Task<Result<FilesystemSpace>> GetSpace();
+  // The same, with the limits and usage of `project` where it has limits.
+  Task<Result<FilesystemSpace>> GetSpace(ProjectId project);
 
  private:
   StorageSpace ComputeSpace();
@@ -30,6 +33,7 @@ class SpaceReporter {
   ShardRouter& router_;
   NodeStatusCache node_statuses_{router_, Role::kHost};
   std::map<ShardId, uint64_t> inode_counts_;
+  std::map<ProjectId, ProjectSpace> project_spaces_;  // The last answers.
   TimePoint expiry_;
   Status refusal_;  // Set if the hive has refused a connection during the last refresh.
   Notifier refreshed_;

@@ -3,6 +3,7 @@
 #include "control/gc_driver.h"
 #include "control/level_change.h"
 #include "control/placement_driver.h"
+#include "control/project_driver.h"
 #include "control/snapshot_driver.h"
 #include "protocol/upgrade.h"
 
@@ -36,6 +37,7 @@ class ControlShard final : public StateMachine {
     placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
     loss_driver_ =
         std::make_unique<LossDriver>(environment_, router_, state_, *gc_driver_, audit_damage_);
+    project_driver_ = std::make_unique<ProjectDriver>(router_, replica_, state_);
     snapshot_driver_ = std::make_unique<SnapshotDriver>(environment_, router_, replica_, state_);
   }
 
@@ -43,6 +45,7 @@ class ControlShard final : public StateMachine {
     // Cancels the running handlers, which use the drivers.
     registrations_.clear();
     snapshot_driver_.reset();
+    project_driver_.reset();
     loss_driver_.reset();
     gc_driver_.reset();
     placement_driver_.reset();
@@ -68,6 +71,9 @@ class ControlShard final : public StateMachine {
     ServeOnLeader<CreateSnapshotRequest, RemoveSnapshotRequest, HoldSnapshotRequest,
                   SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest>(
         [this](auto request) { return snapshot_driver_->HandleRequest(std::move(request)); });
+    ServeOnLeader<AddProjectRequest, ChangeProjectRequest, EraseProjectRequest, FindProjectRequest,
+                  ListProjectsRequest, GetProjectSpaceRequest, GetQuotaStatesRequest>(
+        [this](auto request) { return project_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RunGcRequest>([this](auto request) { return RunGc(request); });
     ServeOnLeader<StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
@@ -116,6 +122,7 @@ class ControlShard final : public StateMachine {
   std::unique_ptr<GcDriver> gc_driver_;
   std::unique_ptr<PlacementDriver> placement_driver_;
   std::unique_ptr<LossDriver> loss_driver_;
+  std::unique_ptr<ProjectDriver> project_driver_;
   std::unique_ptr<SnapshotDriver> snapshot_driver_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };

@@ -48,6 +48,8 @@ bool ControlState::ApplyCommand(const ControlCommand& command) {
     snapshots_.ApplyCommand(*change);
     return true;
   }
+  if (const auto* change = std::get_if<ProjectCatalogCommand>(&command))
+    return projects_.ApplyCommand(*change);
   if (const auto* map = std::get_if<ShardMap>(&command)) {
     // The validation compares only what all valid maps share, so every replica gets one result.
     if (map->version <= map_version_ || !ValidateNextShardMap(*router_.GetShardMap(), *map).ok())
@@ -65,6 +67,7 @@ bool ControlState::ApplyCommand(const ControlCommand& command) {
 void ControlState::LoadFromStore() {
   LoadMapAndProgress();
   snapshots_.LoadFromStore();
+  projects_.LoadFromStore();
 }
 
 void ControlState::LoadMapAndProgress() {
@@ -82,6 +85,8 @@ void ControlState::LoadMapAndProgress() {
 
 Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string_view value) {
   if (SnapshotCatalog::IsCatalogKey(key)) return SnapshotCatalog::NormalizeRow(key, value);
+  if (ProjectCatalog::IsCatalogKey(key))
+    return EncodeToString(HIVEFS_TRY(Decode<ProjectInfo>(value)));
   if (key == kShardMapKey) return EncodeToString(HIVEFS_TRY(Decode<ShardMap>(value)));
   if (key == kLossProgressKey) return EncodeToString(HIVEFS_TRY(Decode<LossProgress>(value)));
   return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
@@ -129,6 +134,10 @@ Task<Status> ControlState::CommitGcProgress(GcProgress progress) {
 
 Task<Status> ControlState::CommitLossProgress(LossProgress progress) {
   return CommitCommand(replica_, progress);
+}
+
+Task<Status> ControlState::CommitProjectChange(ProjectCatalogCommand command) {
+  return CommitCommand(replica_, std::move(command));
 }
 
 Task<Status> ControlState::CommitSnapshotChange(SnapshotCatalogCommand command) {

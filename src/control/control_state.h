@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "async/semaphore.h"
+#include "control/project_catalog.h"
 #include "control/snapshot_catalog.h"
 #include "protocol/control.h"
 #include "raft/state_machine.h"
@@ -24,11 +25,12 @@ struct LossProgress {
 
 // A map takes effect only if it is newer than the stored one. It may skip versions after the group
 // has lost its majority's disks, because it is derived from the leader's cached map.
-using ControlCommand = std::variant<ShardMap, GcProgress, LossProgress, SnapshotCatalogCommand>;
+using ControlCommand =
+    std::variant<ShardMap, GcProgress, LossProgress, SnapshotCatalogCommand, ProjectCatalogCommand>;
 
-// The replicated state of the control group: the shard map, the GC epoch, any loss and the
-// snapshots. Each applied map goes to the node's router, so the router of the leader has the
-// current one.
+// The replicated state of the control group: the shard map, the GC epoch, any loss, the
+// snapshots and the projects. Each applied map goes to the node's router, so the router of the
+// leader has the current one.
 class ControlState {
  public:
   ControlState(ShardRouter& router, Replica& replica);
@@ -41,6 +43,7 @@ class ControlState {
   const GcProgress& gc_progress() const { return gc_progress_; }
   const LossProgress& loss_progress() const { return loss_progress_; }
   const SnapshotCatalog& snapshots() const { return snapshots_; }
+  const ProjectCatalog& projects() const { return projects_; }
 
   // On the leader: commits what `modify` makes of the current map. It gets the map without the
   // revocations, so a call that changes nothing does not copy them. Those that it adds are merged.
@@ -52,6 +55,7 @@ class ControlState {
   Task<Status> CommitGcProgress(GcProgress progress);
   Task<Status> CommitLossProgress(LossProgress progress);
   Task<Status> CommitSnapshotChange(SnapshotCatalogCommand command);
+  Task<Status> CommitProjectChange(ProjectCatalogCommand command);
 
  private:
   void LoadMapAndProgress();
@@ -65,6 +69,7 @@ class ControlState {
   GcProgress gc_progress_;
   LossProgress loss_progress_;
   SnapshotCatalog snapshots_{replica_.GetStore()};
+  ProjectCatalog projects_{replica_.GetStore()};
   Semaphore map_update_mutex_{1};
 };
 

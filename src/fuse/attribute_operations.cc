@@ -212,7 +212,9 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
 }
 
 Task<Status> HandleGetSpace(FuseRequest& request) {
-  ReplySpace(request, HIVEFS_CO_TRY(co_await request.filesystem().GetSpace()));
+  const bool is_live = !SnapshotNodeTable::IsSnapshotNode(request.node());
+  const InodeId inode = is_live ? request.inode() : InodeId{};
+  ReplySpace(request, HIVEFS_CO_TRY(co_await request.filesystem().GetSpace(inode)));
   co_return Status();
 }
 
@@ -224,9 +226,11 @@ void ReplySpace(KernelRequest& request, const FilesystemSpace& space) {
   struct statvfs reply{};
   reply.f_bsize = reply.f_frsize = kBlockSize;
   reply.f_blocks = space.total_bytes / kBlockSize;
-  reply.f_bfree = reply.f_bavail = space.available_bytes / kBlockSize;
-  reply.f_files = space.inode_count + kFreeInodeCount;
-  reply.f_ffree = reply.f_favail = kFreeInodeCount;
+  reply.f_bfree = space.free_bytes / kBlockSize;
+  reply.f_bavail = space.available_bytes / kBlockSize;
+  reply.f_files =
+      space.max_inode_count != 0 ? space.max_inode_count : space.inode_count + kFreeInodeCount;
+  reply.f_ffree = reply.f_favail = reply.f_files - std::min(reply.f_files, space.inode_count);
   reply.f_namemax = kMaxNameLength;
   request.SendReply(fuse_reply_statfs, &reply);
 }

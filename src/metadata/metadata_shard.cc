@@ -63,6 +63,8 @@ class MetadataShard final : public StateMachine {
           UnregisterRequest, ListOtherMountsRequest>();
     Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
           GetParentRequest, RepairRequest>();
+    Serve<CreateProjectDirectoryRequest, RemoveProjectRootRequest, GetShardUsageRequest,
+          RecountUsageRequest>();
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,

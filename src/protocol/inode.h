@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "chunking/extent.h"
+#include "protocol/project_id.h"
 
 namespace hivefs {
 
@@ -89,7 +90,10 @@ struct Inode {
   // Only of an owned file: its size with the committed parts of an unfinished append. The file map
   // includes those parts, but only the owner reads them.
   Extension<uint64_t> unfinished_size;
+  Extension<ProjectId> project;  // Absent for kRootProject.
 
+  ProjectId GetProject() const { return project.value_or(kRootProject); }
+  bool IsProjectRoot() const { return project && GetProjectRoot(*project) == id; }
   // The version of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }
   void RecordBytesChange(uint64_t version) {

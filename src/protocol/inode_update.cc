@@ -128,7 +128,8 @@ Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal)
           .name = operation.name,
           .cache_group = is_directory ? id : operation.parent,
           .symlink_target = operation.symlink_target,
-          .xattrs = operation.xattrs};
+          .xattrs = operation.xattrs,
+          .project = operation.project};
 }
 
 std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {

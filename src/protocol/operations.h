@@ -32,6 +32,8 @@ struct CreateOperation {
   // Only in a request that acquires a regular file, at node level 1. Other hosts see the name only
   // once this durable record of the caller has committed on the shard.
   Extension<Sequence> earlier_record;
+  // The hive sets it from the parent, whatever a host has sent.
+  Extension<ProjectId> project;
 };
 
 // Goes to the shard of `parent`.

@@ -1,41 +1,14 @@
 #include "protocol/snapshot_catalog.h"
 
-#include <absl/strings/ascii.h>
-
 #include <set>
 
-#include "protocol/inode.h"
+#include "protocol/project.h"
 
 namespace hivefs {
 
-Status CheckSnapshotLevels(const ShardMap& map) {
-  HIVEFS_TRY(CheckNodeLevel(map, kLevel1, "a snapshot"));
-  if (map.GetLevels().host >= kLevel1) return {};
-  return MakeError(ErrorCode::kFailedPrecondition,
-                   "a snapshot needs host level {}, and the pool has level {}: mount all hosts "
-                   "with hivefs {}, and then run `hivefs upgrade finish --hosts`",
-                   kLevel1, map.GetLevels().host, GetReleaseName(kLevel1));
-}
+Status CheckSnapshotLevels(const ShardMap& map) { return CheckProjectLevels(map, "a snapshot"); }
 
-Status ValidateSnapshotName(std::string_view name) {
-  const auto is_permitted = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("._-:+@").find(character) != std::string_view::npos;
-  };
-  if (name.size() > kMaxNameLength) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the snapshot name has {} bytes, and the limit is {}", name.size(),
-                     kMaxNameLength);
-  }
-  if (name.empty() || !absl::ascii_isalnum(name.front()) ||
-      !std::ranges::all_of(name, is_permitted)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "invalid snapshot name {:?}: expected an ASCII letter or digit, followed by "
-                     "letters, digits and any of . _ - : + @",
-                     name);
-  }
-  return {};
-}
+Status ValidateSnapshotName(std::string_view name) { return ValidateObjectName("snapshot", name); }
 
 Status ValidateSnapshotSchedule(const SnapshotSchedule& schedule) {
   if (schedule.size() > kMaxRetentionRuleCount) {

@@ -1,17 +1,15 @@
 #pragma once
 
-#include "base/ids.h"
+#include "protocol/project_id.h"
 
 namespace hivefs {
-
-// A directory tree that is the unit of snapshots. Every inode belongs to kRootProject.
-using ProjectId = Id<struct ProjectIdTag, uint32_t>;
-inline constexpr ProjectId kRootProject{};
 
 // Increases with each cut, and is never reused.
 using SnapshotNumber = Id<struct SnapshotNumberTag>;
 
-// One snapshot of the filesystem. The snapshots of several projects can share a cut's number.
+// A snapshot of one project, or with kRootProject, of the pool: all projects except scratch
+// projects. The snapshots of several projects can share a cut's number, but not with one of the
+// pool.
 struct SnapshotId {
   ProjectId project;
   SnapshotNumber number;

@@ -15,6 +15,7 @@
 #include "protocol/host_callbacks.h"
 #include "protocol/metadata.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/project.h"
 #include "protocol/references.h"
 #include "protocol/shard_map.h"
 #include "protocol/snapshot_catalog.h"
@@ -63,7 +64,9 @@ constexpr auto kChecks = MakeChecks<
     SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
     metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
     RaftHistoryRequest, RaftMarkVerifiedRequest, AnnounceStopRequest, InspectEntriesRequest,
-    ListOtherMountsRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
+    ListOtherMountsRequest, CreateProjectDirectoryRequest, RemoveProjectRootRequest,
+    GetShardUsageRequest, AddProjectRequest, ChangeProjectRequest, ListProjectsRequest,
+    GetQuotaStatesRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
     HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest,
     BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
     SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest,

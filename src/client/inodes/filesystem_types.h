@@ -160,6 +160,9 @@ struct FilesystemSpace {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t inode_count = 0;
+  uint64_t free_bytes =
+      0;  // Above `available_bytes` if a quota exceeds the free space of the pool.
+  uint64_t max_inode_count = 0;  // 0 if there is no limit.
 };
 
 }  // namespace hivefs

@@ -12,6 +12,7 @@
 #include "client/kernel/kernel_name_cache.h"
 #include "client/push/commit_waiter.h"
 #include "client/push/record_pipeline.h"
+#include "transfer/quota_cache.h"
 
 namespace hivefs {
 
@@ -36,6 +37,7 @@ struct HostContext {
   LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   LostChangeTracker lost_changes{*router, *pipeline, inodes};
+  QuotaCache quotas{*router};
   KernelInodeTable nodes;
   InodeLocks creation_locks;  // The directories that have an unanswered create request.
   KernelNameCache* kernel_names = nullptr;

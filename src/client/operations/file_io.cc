@@ -62,6 +62,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
+  if (const ProjectId project = file->inode->state.GetProject(); project && !flags.ignores_capacity)
+    HIVEFS_CO_TRY(co_await host_.quotas.CheckWrite(project));
   const auto byte_count = flags.ignores_capacity ? std::nullopt : std::optional(length);
   HIVEFS_CO_TRY(
       co_await PrepareChange(file, byte_count, flags.interrupt, flags.prepare, flags.queue_time));
@@ -102,8 +104,11 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
     co_return Status::FromErrno(EOPNOTSUPP);
   }
   HIVEFS_CO_TRY(CheckRange(offset, length));
-  if ((mode & kZeroingModes) != 0)
+  if ((mode & kZeroingModes) != 0) {
     HIVEFS_CO_TRY(co_await host_.pipeline->CheckMetadataSpace(file->inode->id()));
+  } else {
+    HIVEFS_CO_TRY(co_await host_.quotas.CheckWrite(file->inode->state.GetProject()));
+  }
   HIVEFS_CO_TRY(co_await PrepareChange(file, 0, interrupt, std::move(prepare)));
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   HostInode& inode = *file->inode;
@@ -130,6 +135,8 @@ Task<Result<uint64_t>> FileIo::Clone(std::shared_ptr<FileContent> source,
   if (range.source_offset >= source_size || range.length == 0) co_return uint64_t{0};
   range.length = std::min(range.length, source_size - range.source_offset);
   HIVEFS_CO_TRY(CheckRange(range.destination_offset, range.length));
+  const ProjectId project = destination->inode->state.GetProject();
+  HIVEFS_CO_TRY(co_await host_.quotas.CheckWrite(project));
   HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, interrupt, std::move(prepare)));
   HostInode& inode = *destination->inode;
   const OwnershipPin pin(inode);
@@ -145,7 +152,8 @@ Task<Result<uint64_t>> FileIo::Clone(std::shared_ptr<FileContent> source,
     RecordContentChange(inode, now);
     copied_bytes += *length;
     // The kernel discards the last page of a copy, with any stores of a mapping to the rest of it.
-    if (IsInterrupted(interrupt)) {
+    const bool is_over_quota = project && !(co_await host_.quotas.CheckWrite(project)).ok();
+    if (is_over_quota || IsInterrupted(interrupt)) {
       const uint64_t page_end = GetPaddingRange(range.destination_offset + copied_bytes).end;
       range.length = std::min(range.length, page_end - range.destination_offset);
     }

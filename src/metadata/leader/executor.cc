@@ -169,6 +169,9 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
     co_return Status::FromErrno(ENOSPC, "the first disk of a node has no space for metadata");
   }
   if (create != nullptr) {
+    const ProjectId project = context_.tables.FindProject(create->parent);
+    if (project && !is_export && key.mount != kProjectMount)
+      HIVEFS_CO_TRY(co_await quotas_.CheckCreate(project));
     HIVEFS_CO_TRY(AddInheritedPermissions(*context_.tables.ShareInode(create->parent), plan));
     AddEarlierRecord(key.mount.journal, plan);
   }
@@ -197,9 +200,8 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
 }
 
 Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
-  if (auto* create = std::get_if<CreateOperation>(&operation)) {
-    create->inode = HIVEFS_CO_TRY(co_await AllocateInode(*create));
-  }
+  auto* create = std::get_if<CreateOperation>(&operation);
+  if (create != nullptr) create->inode = HIVEFS_CO_TRY(co_await AllocateInode(*create));
   std::vector<StoredEntry> entries;
   for (const EntryName& name : ListEntryNames(operation)) {
     if (context_.IsLocal(name.directory)) {
@@ -213,6 +215,8 @@ Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
       HIVEFS_CO_TRY(co_await AdmitIncompleteEntry(journal, operation, entries.back()));
     }
   }
+  if (journal == kProjectMount.journal && create != nullptr && create->project)
+    co_return PlanProjectRoot(*create, entries.front());
   const uint32_t slot =
       context_.router.GetShardMap()->FindShard(context_.replica.GetShardId())->range_begin;
   co_return PlanOperation(operation, entries, MakeInodeId(0, slot));

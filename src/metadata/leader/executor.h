@@ -9,6 +9,7 @@
 #include "metadata/leader/lock_queue.h"
 #include "metadata/leader/metadata_space.h"
 #include "metadata/leader/shard_context.h"
+#include "transfer/quota_cache.h"
 
 namespace hivefs::metadata {
 
@@ -56,6 +57,7 @@ class Executor {
   absl::flat_hash_set<std::tuple<JournalId, uint64_t, uint64_t>> running_requests_;
   Notifier request_finished_;
   LockQueue lock_queue_{context_.tables};
+  QuotaCache quotas_{context_.router};
   // Proposals run here and not in their handlers, which a closed connection may cancel.
   TaskScope scope_;
 };

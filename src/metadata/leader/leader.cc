@@ -154,7 +154,8 @@ Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {
 Status Leader::AdmitCaller(const Identity& caller, JournalId journal) {
   if (!journal || caller.role == Role::kNode || caller.role == Role::kAdmin) return {};
   const JournalState& state = context_.tables.GetJournal(journal);
-  if (state.epoch != 0 && (state.is_node || state.host_name != caller.name)) {
+  if (journal == kProjectMount.journal ||
+      (state.epoch != 0 && (state.is_node || state.host_name != caller.name))) {
     return MakeError(ErrorCode::kPermissionDenied, "journal {:x} belongs to host {:?}, not to {:?}",
                      journal, state.host_name, caller.name);
   }

@@ -4,6 +4,7 @@
 #include "metadata/leader/cut_service.h"
 #include "metadata/leader/executor.h"
 #include "metadata/leader/presence_monitor.h"
+#include "metadata/leader/project_service.h"
 #include "metadata/leader/read_service.h"
 #include "metadata/leader/reaper.h"
 #include "metadata/leader/rechunker.h"
@@ -33,6 +34,8 @@ class Leader {
     } else if constexpr (requires { reaper_.Handle(request); }) {
       HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
       co_return co_await reaper_.Handle(std::move(request));
+    } else if constexpr (requires { projects_.Handle(request); }) {
+      co_return co_await projects_.Handle(std::move(request));
     } else if constexpr (requires { presence_.Handle(request); }) {
       co_return co_await presence_.Handle(request);
     } else if constexpr (requires { sealed_run_.Handle(request); }) {
@@ -89,6 +92,7 @@ class Leader {
   ReadService reads_;
   MetadataSpace space_{context_};
   Executor executor_;
+  ProjectService projects_{context_, executor_};
   Reaper reaper_;
   PresenceMonitor presence_;
   SealedRun& sealed_run_;

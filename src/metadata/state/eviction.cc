@@ -23,12 +23,14 @@ Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
              .parent = inode.parent,
              .name = inode.name,
              .cache_group = inode.cache_group,
-             .xattrs = inode.xattrs};
+             .xattrs = inode.xattrs,
+             .project = inode.project};
   copy.attributes.link_count = 0;
   copy.attributes.size = 0;
   copy.attributes.mapped_bytes = 0;
   if (tables.has_rules(RuleVersion::k3)) copy.evicted_generation = inode.owner.generation;
   tables.Put(key, copy.id);
+  if (copy.project) tables.PutInode(copy);  // The pages find their project through the inode.
   return copy;
 }
 

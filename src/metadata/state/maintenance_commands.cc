@@ -59,8 +59,9 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
     std::optional<Inode> inode = FindFinalOrphan(state, id);
     if (!inode) continue;
     if (holders.empty() && !inode->owner.journal) {
-      state.tables.DeleteInode(*inode);
+      // The pages find their project through the inode.
       TruncateExtents(state.tables, *inode, 0);
+      state.tables.DeleteInode(*inode);
     } else {
       state.tables.Put(MakeKey(kOrphanTag, id), holders);
     }
@@ -69,7 +70,10 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& /*command*/) {
-  RemoveDetachedPages(state.tables);
+  for (const InodeId id : state.tables.ListInodes(MakeKey(kGarbageTag), {}, 1)) {
+    RemoveDetachedPages(state.tables);
+    state.tables.ForgetRemovedInode(id);
+  }
   OutboxBounds& outbox = state.tables.outbox();
   const uint64_t end =
       std::min(outbox.sealed_begin, outbox.obsolete_begin + kMaxRemovedDeltaKeyCount);

@@ -1,5 +1,7 @@
 #include "metadata/state/planner.h"
 
+#include <cerrno>
+
 #include "base/overloaded.h"
 #include "metadata/state/incomplete_entries.h"
 #include "metadata/state/operations/create.h"
@@ -11,6 +13,14 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr uint32_t kMaxGrantedSerialCount = 1U << 20;
+
+// An absent inode fails the check of its step, with a more specific error.
+bool AreInDifferentProjects(const StoredEntry& left, const StoredEntry& right) {
+  const ProjectId left_project = left.directory_project.value_or(kRootProject);
+  const ProjectId right_project = right.directory_project.value_or(kRootProject);
+  return left_project != right_project && left_project != kUnknownProject &&
+         right_project != kUnknownProject;
+}
 
 }  // namespace
 
@@ -30,17 +40,21 @@ std::vector<EntryName> ListEntryNames(const Operation& operation) {
 }
 
 StoredEntry ResolveEntryName(Tables& tables, const EntryName& name) {
+  const std::shared_ptr<const Inode> directory = tables.ShareInode(name.directory);
+  StoredEntry entry{{}, directory->id, directory->attributes.mode & S_IFMT};
   if (!name.name.empty()) {
-    StoredEntry entry = tables.FindEntry(name.directory, name.name).value_or(StoredEntry{});
+    entry = tables.FindEntry(name.directory, name.name).value_or(StoredEntry{});
     if (!FindAwaitedJournal(tables, entry)) entry.last_record.reset();
-    return entry;
   }
-  const Inode inode = tables.FindInode(name.directory).value_or(Inode{});
-  return {{}, inode.id, inode.attributes.mode & S_IFMT};
+  entry.directory_project = directory->project;
+  if (!directory->id && tables.levels().node >= kLevel1) entry.directory_project = kUnknownProject;
+  return entry;
 }
 
 Result<Plan> PlanOperation(const Operation& operation, const std::vector<StoredEntry>& entries,
                            InodeId local_inode) {
+  if (entries.size() == 2 && AreInDifferentProjects(entries[0], entries[1]))
+    return Status::FromErrno(EXDEV, "the names are in different projects");
   return std::visit<Result<Plan>>(
       Overloaded{
           [](std::monostate /*skip*/) { return Plan{}; },

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "metadata/state/row_versions.h"
+#include "protocol/project.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -101,6 +102,10 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<InodeId>(key, 2, value);
     case kExtentTag:
       return ReencodeRow<ExtentPage>(key, 3, value);
+    case kRemovedTag:
+      return ReencodeRow<ProjectId>(key, 1, value);
+    case kUsageTag:
+      return ReencodeRow<ProjectUsage>(key, 1, value);
     case kCutTag:
       return ReencodeRow<CutState>(key, 0, value);
     case kChangeTag:

@@ -53,8 +53,8 @@ void RowVersions::Reload() {
   snapshots_.clear();
   const std::string prefix = MakeKey(kSnapshotTag);
   store_.Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view key, std::string_view value) {
-    const SnapshotId id{{ParseKeyPart<uint32_t>(key, kFirstPartOffset)},
-                        {ParseKeyPart<uint64_t>(key, kFirstPartOffset + sizeof(ProjectId))}};
+    const SnapshotId id{{ParseKeyPart<uint64_t>(key, kFirstPartOffset)},
+                        {ParseKeyPart<uint64_t>(key, kSecondPartOffset)}};
     snapshots_.emplace(id, *Decode<StoredSnapshot>(value));
     return true;
   });

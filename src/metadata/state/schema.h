@@ -34,6 +34,10 @@ inline constexpr char kExportTag = 'W';       // journal, the export's journal -
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 inline constexpr char kOvercountTag = 'Y';    // As kGarbageTag -> nothing; see file_map.h
 
+// Projects.
+inline constexpr char kRemovedTag = 'r';  // inode -> ProjectId; see Tables::FindProject
+inline constexpr char kUsageTag = 'u';    // project -> ProjectUsage
+
 // Snapshots (row_versions.h). A row key is one of kInodeTag, kEntryTag or kExtentTag.
 inline constexpr char kChangeTag = 'c';    // project, snapshot number, row key -> nothing
 inline constexpr char kSnapshotTag = 'p';  // project, snapshot number -> StoredSnapshot
@@ -78,7 +82,15 @@ struct StoredEntry {
   InodeId inode;
   uint32_t type = 0;
   std::optional<RecordId> last_record;  // See incomplete_entries.h.
+  // Not stored. ResolveEntryName sets it to the directory's Inode::project, or to kUnknownProject.
+  Extension<ProjectId> directory_project;
 };
+
+inline constexpr ProjectId kUnknownProject{UINT64_MAX};  // That of an absent inode.
+
+// Nodes make and remove the roots of projects under this mount. Hosts choose random journal ids,
+// and re-chunkers use shard ids.
+inline constexpr MountId kProjectMount{{uint64_t{1} << 32}, 1};
 
 // `count` adjacent extents that differ only in their file offsets.
 struct ExtentRun {

@@ -73,10 +73,12 @@ void Tables::Reload() {
   journal_cache_.clear();
   journals_by_host_.reset();
   versions_.Reload();
+  usage_.Reload();
 }
 
 void Tables::EndCommand() {
   versions_.EndCommand();
+  usage_.EndCommand();
   NetDeltas(deltas_);
   if (!deltas_.empty()) {
     Put(MakeKey(kDeltaTag, outbox().end++), deltas_);
@@ -157,10 +159,30 @@ void Tables::PutInode(Inode inode) {
 
 void Tables::DeleteInode(const Inode& inode) {
   ++group_versions_[GetVersionIndex(inode.cache_group)];
-  UpdateIndexes(inode.id, inode, Inode{});
-  versions_.PrepareInodeWrite(kRootProject, *ShareInode(inode.id));
+  const std::shared_ptr<const Inode> stored = ShareInode(inode.id);
+  UpdateIndexes(inode.id, *stored, Inode{});
+  versions_.PrepareInodeWrite(kRootProject, *stored);
   store_.Delete(MakeKey(kInodeTag, inode.id));
   UncacheInode(inode.id);
+  if (inode.project &&
+      (inode.IsProjectRoot() || (!inode.map_segments.empty() && HasDetachedPages(inode.id))))
+    Put(MakeKey(kRemovedTag, inode.id), *inode.project);
+}
+
+ProjectId Tables::FindProject(InodeId id) {
+  if (const std::shared_ptr<const Inode> inode = ShareInode(id); inode->id)
+    return inode->GetProject();
+  return Find<ProjectId>(MakeKey(kRemovedTag, id)).value_or(kRootProject);
+}
+
+void Tables::ForgetRemovedInode(InodeId id) {
+  const std::string key = MakeKey(kRemovedTag, id);
+  if (Find<ProjectId>(key) && !HasDetachedPages(id)) Delete(key);
+}
+
+bool Tables::HasDetachedPages(InodeId id) {
+  const std::string prefix = MakeKey(kGarbageTag, id);
+  return !ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
 }
 
 std::shared_ptr<const Inode> Tables::CacheInode(std::shared_ptr<const Inode> inode) {
@@ -185,6 +207,7 @@ void Tables::UpdateIndexes(InodeId id, const Inode& before, const Inode& after) 
   CountInode(before, UINT64_MAX, statistics());
   CountInode(after, 1, statistics());
   if (has_rules(RuleVersion::k3)) CountOverflow(old_logical_bytes, statistics());
+  usage_.CountChange(before, after);
   if (before.owner != after.owner) {
     if (before.owner.journal) Delete(MakeKey(kOwnerTag, before.owner.journal, id));
     if (after.owner.journal) {

@@ -6,6 +6,7 @@
 #include "base/key.h"
 #include "metadata/state/row_versions.h"
 #include "metadata/state/schema.h"
+#include "metadata/state/usage_table.h"
 #include "raft/state_machine.h"
 
 namespace hivefs::metadata {
@@ -14,8 +15,8 @@ namespace hivefs::metadata {
 void NetDeltas(std::vector<ReferenceDelta>& deltas);
 
 // Typed access to a shard's replicated state. It keeps the secondary indexes, the statistics, the
-// snapshots' versions and the reference outbox in step. Writes happen only between BeginCommand and
-// EndCommand.
+// projects' usage, the snapshots' versions and the reference outbox in step. Writes happen only
+// between BeginCommand and EndCommand.
 class Tables {
  public:
   explicit Tables(ShardStore& store)
@@ -61,6 +62,7 @@ class Tables {
     store_.Delete(key);
   }
   RowVersions& versions() { return versions_; }
+  const UsageTable& usage() const { return usage_; }
 
   // Calls `visitor(key, value)` for [begin, end) until it returns false.
   template <typename Value, typename Visitor>
@@ -96,6 +98,11 @@ class Tables {
   // Sets the inode's version.
   void PutInode(Inode inode);
   void DeleteInode(const Inode& inode);
+  // Also knows the project of a removed inode that has detached pages, or that was a project's
+  // root. Returns kRootProject for any other absent inode.
+  ProjectId FindProject(InodeId id);
+  // Call it after the removal of detached pages of `id`.
+  void ForgetRemovedInode(InodeId id);
   // See MarkSharingCommand. The mark outlives its inode, until the re-chunker removes it.
   std::optional<uint64_t> FindSharingOffset(InodeId id) {
     return Find<uint64_t>(MakeKey(kSharingTag, id));
@@ -146,9 +153,11 @@ class Tables {
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
   std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
   void UncacheInode(InodeId id);
+  bool HasDetachedPages(InodeId id);
 
   ShardStore& store_;
   RowVersions versions_;
+  UsageTable usage_{store_};
   uint64_t log_index_ = 0;
   std::array<uint64_t, kGroupVersionCount> group_versions_{};
   ShardSummary summary_;

@@ -39,11 +39,15 @@ Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& chang
                                                                CreateOperation operation,
                                                                uint32_t umask, bool is_opening) {
   const HostInodePointer& parent = change.participants().parent;
+  // The hive checks the quota of a request.
+  const Extension<ProjectId> project = parent->state.project;
+  if (project) HIVEFS_CO_TRY(co_await host_.quotas.CheckCreate(*project));
   operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
   HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
   HIVEFS_CO_TRY(ValidateOperation(operation));
   const bool is_journaled = HIVEFS_CO_TRY(co_await change.TryAppendRecord(operation));
   if (!is_journaled) co_return HostInodePointer();
+  operation.project = project;
   const HostInodePointer inode =
       context_.ownership.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
   host_.lost_changes.ForgetLoss(inode->id());  // RevertedInodes can contain unused ids.

@@ -41,6 +41,12 @@ bool AddsHiddenEntry(const Operation& operation) {
   return rename != nullptr && rename->incomplete_file;
 }
 
+// The hive refuses such a change too, but a record is confirmed before the hive sees it.
+Status CheckSameProject(const HostInode& parent, const HostInode* other) {
+  if (other == nullptr || other->state.GetProject() == parent.state.GetProject()) return {};
+  return Status::FromErrno(EXDEV, "the names are in different projects");
+}
+
 void DropUnownedEntries(HostInode& inode) {
   if (!inode.directory || inode.IsOwned()) return;
   inode.directory->entries = {};
@@ -91,6 +97,7 @@ Task<Status> NameChange::LockInodes(Operation operation, NameParticipants partic
   HIVEFS_CO_TRY(CheckOperation(operation));
   co_await context_.order.WaitUntilInheritedChangesAreKnown();
   participants_ = std::move(participants);
+  HIVEFS_CO_TRY(CheckSameProject(*participants_.parent, participants_.target.get()));
   co_await guard_.LockInodes(participants_.ListInodeIds());
   co_return Status();
 }
@@ -104,6 +111,7 @@ Task<Status> NameChange::LockNames(Operation operation) {
   if (names.size() > 1) {
     new_parent = HIVEFS_CO_TRY(co_await context_.reader.GetKnownDirectory(names.back().directory));
   }
+  HIVEFS_CO_TRY(CheckSameProject(*parent, new_parent.get()));
   while (true) {
     co_await guard_.LockInodes(participants_.ListInodeIds());
     target = HIVEFS_CO_TRY(co_await ResolveName(parent, names.front().name));

@@ -6,12 +6,27 @@
 
 namespace hivefs::metadata {
 
-Result<Plan> PlanCreate(const CreateOperation& create, const StoredEntry& entry) {
+Result<Plan> PlanCreate(CreateOperation create, const StoredEntry& entry) {
   if (entry.inode) return Status::FromErrno(EEXIST);
-  return Plan{
-      {EntryStep{create.parent, create.name, {}, create.inode, create.mode & S_IFMT, create.time},
-       create},
-      create.inode};
+  create.project = entry.directory_project;
+  Plan plan{.target = create.inode};
+  plan.steps.reserve(2);
+  plan.steps.emplace_back(
+      EntryStep{create.parent, create.name, {}, create.inode, create.mode & S_IFMT, create.time});
+  plan.steps.emplace_back(std::move(create));
+  return plan;
+}
+
+Result<Plan> PlanProjectRoot(CreateOperation create, const StoredEntry& entry) {
+  if (entry.inode && create.umask) return Status::FromErrno(EEXIST);
+  create.project = ProjectId{create.inode.value};
+  Plan plan{
+      {EntryStep{create.parent, create.name, entry.inode, create.inode, S_IFDIR, create.time}},
+      create.inode,
+      entry.inode};
+  if (entry.inode) plan.steps.emplace_back(LinkStep{entry.inode, -1, {}, {}, create.time});
+  plan.steps.emplace_back(std::move(create));
+  return plan;
 }
 
 Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
@@ -39,6 +54,9 @@ Status CheckCreateRecord(Tables& tables, const CreateOperation& create) {
 }
 
 Status CheckCreateStep(Tables& tables, const CreateOperation& create) {
+  if (create.project && *create.project == kUnknownProject)
+    return MakeError(ErrorCode::kConflict, "parent {} was absent during the planning",
+                     create.parent);
   if (!tables.ShareInode(create.inode)->id && create.inode) return {};
   return MakeError(ErrorCode::kInvalidArgument, "inode number {} is not available", create.inode);
 }

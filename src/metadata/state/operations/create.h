@@ -5,7 +5,10 @@
 namespace hivefs::metadata {
 
 // `entry` is the current value of the new name.
-Result<Plan> PlanCreate(const CreateOperation& create, const StoredEntry& entry);
+Result<Plan> PlanCreate(CreateOperation create, const StoredEntry& entry);
+// Makes the directory `create` the root of a new project. Without a umask, `create` has the
+// attributes of an empty directory, which it replaces.
+Result<Plan> PlanProjectRoot(CreateOperation create, const StoredEntry& entry);
 // Completes the plan of a request with what the new inode inherits from `parent`.
 Status AddInheritedPermissions(const Inode& parent, Plan& plan);
 // Moves CreateOperation::earlier_record, a record of `journal`, to the plan's entry.

@@ -79,6 +79,10 @@ Status CheckLinkStep(Tables& tables, JournalId journal, const Inode& inode, cons
   if (step.delta > 0 && inode.attributes.link_count >= kMaxLinkCount) {
     return Status::FromErrno(EMLINK);
   }
+  // Like a mount point, it outlasts `rm -r`, so its snapshots stay reachable.
+  if (step.delta < 0 && inode.IsProjectRoot() && journal != kProjectMount.journal) {
+    return Status::FromErrno(EBUSY, "the directory is the root of a project");
+  }
   if (step.delta < 0 && inode.IsDirectory()) {
     const std::string prefix = MakeKey(kEntryTag, inode.id);
     if (!tables.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty()) {

@@ -1,0 +1,224 @@
+#include "admin/projects.h"
+
+#include <absl/strings/numbers.h>
+
+#include <cerrno>
+#include <filesystem>
+
+#include "admin/pool_status.h"
+#include "admin/upgrade.h"
+#include "config/quantity.h"
+#include "protocol/metadata_admin.h"
+#include "transfer/inode_paths.h"
+
+namespace hivefs {
+namespace {
+
+// An interrupted creation, or a loss of the control group's entries, leaves a root without a name.
+constexpr std::string_view kUnnamedPrefix = "unnamed-";
+
+ShardId GetInodeShard(ShardRouter& router, InodeId inode) {
+  return router.GetShardMap()->GetMetadataShard(inode).id;
+}
+
+// Returns nullopt if the root is removed.
+Task<Result<std::optional<Inode>>> FindProjectRoot(ShardRouter& router, ProjectId project,
+                                                   TimePoint deadline) {
+  const InodeId root = GetProjectRoot(project);
+  const InspectInodesRequest request{{root}};
+  const InspectInodesReply reply =
+      HIVEFS_CO_TRY(co_await router.Call(GetInodeShard(router, root), request, deadline));
+  if (reply.inodes.empty() || !reply.inodes.front().IsProjectRoot() ||
+      reply.inodes.front().attributes.link_count == 0) {
+    co_return std::nullopt;
+  }
+  co_return reply.inodes.front();
+}
+
+Task<Result<ProjectId>> CreateProjectRoot(ShardRouter& router, std::string path,
+                                          TimePoint deadline) {
+  std::vector<std::string> names;
+  for (const auto& name : std::filesystem::path("/" + path).lexically_normal().relative_path()) {
+    if (!name.empty()) names.push_back(name);
+  }
+  if (names.empty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the pool's root cannot be a project; choose a directory below it");
+  }
+  for (const std::string& name : names) {
+    if (name.size() > kMaxNameLength) co_return Status::FromErrno(ENAMETOOLONG);
+    if (name == ".snapshots")
+      co_return MakeError(ErrorCode::kInvalidArgument, "the name .snapshots is reserved");
+  }
+  InodeId directory = kRootInode;
+  for (const std::string& name : names) {
+    const CreateProjectDirectoryRequest request{directory, name, &name == &names.back()};
+    const Result<InodeId> created =
+        co_await router.Call(GetInodeShard(router, directory), request, deadline);
+    if (created.status().ToErrno() == ENOTEMPTY) {
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "the directory is not empty, and existing files cannot change their "
+                          "project. Rename the directory, create the project, and `mv` the files "
+                          "into it, which copies no file data");
+    }
+    directory = HIVEFS_CO_TRY(created);
+  }
+  co_return ProjectId{directory.value};
+}
+
+std::string_view GetQuotaStateName(QuotaState state) {
+  constexpr std::array kNames{"ok", "inode_limit_reached", "size_limit_reached"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+JsonValue ConvertLimitToJson(uint64_t limit) { return limit == 0 ? JsonValue() : JsonValue(limit); }
+
+}  // namespace
+
+Task<Status> RequireProjectLevels(ShardRouter& router, std::string feature) {
+  HIVEFS_CO_TRY(co_await RequireNodeLevel(router, kLevel1, feature));
+  if (CheckProjectLevels(*router.GetShardMap(), feature).ok()) co_return Status();
+  const UpgradeStatus upgrade = co_await CollectUpgradeStatus(router);
+  Status status = CheckProjectLevels(*router.GetShardMap(), feature);
+  if (status.ok() || !upgrade.hosts.ok()) co_return status;
+  const std::vector<std::string> hosts = DescribeBlockingHosts(*upgrade.hosts);
+  if (hosts.empty()) co_return status;
+  co_return MakeError(status.code(), "{}. These hosts hold the level back:\n  {}", status.message(),
+                      fmt::join(hosts, "\n  "));
+}
+
+Task<Result<ProjectInfo>> CreateProject(ShardRouter& router, std::string name, std::string path,
+                                        ProjectChange settings, TimePoint deadline) {
+  HIVEFS_CO_TRY(ValidateObjectName("project", name));
+  if (name.starts_with(kUnnamedPrefix)) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "project names that begin with {} are reserved", kUnnamedPrefix);
+  }
+  const FindProjectReply known =
+      HIVEFS_CO_TRY(co_await router.Call(kControlShard, FindProjectRequest{name}, deadline));
+  if (known.project)
+    co_return MakeError(ErrorCode::kAlreadyExists, "project {} already exists", name);
+  HIVEFS_CO_TRY(CheckProjectCount(known.project_count));
+  const Result<ProjectId> project = co_await CreateProjectRoot(router, path, deadline);
+  HIVEFS_CO_TRY(project.status().WithContext(EscapeName(path)));
+  const AddProjectRequest request{*project, std::move(name), settings};
+  Result<ProjectInfo> added = co_await router.Call(kControlShard, request, deadline);
+  HIVEFS_CO_TRY(added.status().WithContext(EscapeName(path)));
+  co_return added;
+}
+
+Task<Result<ProjectInfo>> GetProjectByName(ShardRouter& router, std::string name,
+                                           TimePoint deadline) {
+  const FindProjectReply known =
+      HIVEFS_CO_TRY(co_await router.Call(kControlShard, FindProjectRequest{name}, deadline));
+  if (known.project) co_return *known.project;
+  ProjectId id;
+  if (name.starts_with(kUnnamedPrefix) &&
+      absl::SimpleAtoi(name.substr(kUnnamedPrefix.size()), &id.value)) {
+    const auto root = HIVEFS_CO_TRY(co_await FindProjectRoot(router, id, deadline));
+    if (root) co_return ProjectInfo{id, name};
+  }
+  co_return MakeError(ErrorCode::kNotFound,
+                      "project {:?} does not exist; `hivefs project list` shows the names", name);
+}
+
+Task<Status> RemoveProject(ShardRouter& router, ProjectInfo project, TimePoint deadline) {
+  while (true) {
+    const auto root = HIVEFS_CO_TRY(co_await FindProjectRoot(router, project.id, deadline));
+    if (!root) break;
+    const RemoveProjectRootRequest request{root->parent, root->name, project.id};
+    const Status status =
+        (co_await router.Call(GetInodeShard(router, root->parent), request, deadline)).status();
+    if (status.ToErrno() == ENOTEMPTY) {
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "project {} is not empty; first remove its files and nested projects, or "
+                          "move the files elsewhere",
+                          project.name);
+    }
+    // The root has been renamed meanwhile, or an unanswered attempt has removed it.
+    if ((status.ToErrno() != ESTALE && status.ToErrno() != ENOENT) || GetTime() >= deadline)
+      HIVEFS_CO_TRY(status);
+  }
+  co_return (co_await router.Call(kControlShard, EraseProjectRequest{project.id}, deadline))
+      .status();
+}
+
+Task<Result<ProjectList>> ListProjects(ShardRouter& router, TimePoint deadline) {
+  if (!CheckProjectLevels(*router.GetShardMap()).ok()) co_return ProjectList{{}, true};
+  ListProjectsReply reply =
+      HIVEFS_CO_TRY(co_await router.Call(kControlShard, ListProjectsRequest{}, deadline));
+  std::vector<InodeId> roots;
+  roots.reserve(reply.projects.size());
+  for (const ProjectReport& project : reply.projects)
+    roots.push_back(GetProjectRoot(project.info.id));
+  std::map<InodeId, InodePath> paths = co_await FindInodePaths(router, roots, deadline);
+  ProjectList list{.is_usage_current = reply.is_usage_current};
+  for (ProjectReport& project : reply.projects) {
+    const InodePath& path = paths[GetProjectRoot(project.info.id)];
+    const bool has_root =
+        !path.is_orphan && !path.text.ends_with(fmt::format("<inode {}>", project.info.id));
+    if (project.info.name.empty()) {
+      if (!has_root) continue;  // A host still has a file of a removed project open.
+      project.info.name = fmt::format("{}{}", kUnnamedPrefix, project.info.id);
+    }
+    list.projects.push_back({std::move(project), has_root ? path.text : ""});
+  }
+  std::ranges::sort(list.projects, {},
+                    [](const ListedProject& project) { return project.report.info.name; });
+  co_return list;
+}
+
+JsonValue ConvertProjectToJson(const ProjectInfo& project) {
+  return {{"name", project.name},
+          {"id", project.id.value},
+          {"max_bytes", ConvertLimitToJson(project.limits.max_bytes)},
+          {"max_inodes", ConvertLimitToJson(project.limits.max_inode_count)},
+          {"is_scratch", project.is_scratch},
+          {"state", GetQuotaStateName(project.quota_state)}};
+}
+
+JsonValue ConvertProjectsToJson(const ProjectList& list) {
+  JsonValue entries = JsonValue::array();
+  for (const auto& [report, path] : list.projects) {
+    entries.push_back(ConvertProjectToJson(report.info));
+    entries.back().update({{"path", path.empty() ? JsonValue() : JsonValue(EscapeName(path))},
+                           {"used_bytes", report.usage.mapped_bytes},
+                           {"inode_count", report.usage.inode_count}});
+  }
+  return {{"projects", entries}, {"is_usage_current", list.is_usage_current}};
+}
+
+std::string FormatProjectTable(const ProjectList& list) {
+  std::vector<TableRow> rows{{"NAME", "USED", "MAX SIZE", "INODES", "MAX INODES", "STATE", "PATH"}};
+  for (const auto& [report, path] : list.projects) {
+    const auto& [info, usage] = report;
+    const auto [max_bytes, max_inode_count] = info.limits;
+    rows.push_back({info.name, FormatSize(usage.mapped_bytes),
+                    max_bytes == 0 ? "-" : FormatSize(max_bytes), std::to_string(usage.inode_count),
+                    max_inode_count == 0 ? "-" : std::to_string(max_inode_count),
+                    fmt::format("{}{}", GetQuotaStateName(info.quota_state),
+                                info.is_scratch ? ",scratch" : ""),
+                    path.empty() ? "-" : EscapeName(path)});
+  }
+  return FormatTable(rows);
+}
+
+void CheckProjects(const std::vector<ProjectReport>& projects, std::vector<PoolWarning>& warnings) {
+  std::vector<std::string> names;
+  for (const auto& [info, usage] : projects) {
+    if (info.quota_state == QuotaState::kSizeExhausted) {
+      names.push_back(fmt::format("{} ({} of {})", info.name, FormatSize(usage.mapped_bytes),
+                                  FormatSize(info.limits.max_bytes)));
+    } else if (info.quota_state == QuotaState::kInodesExhausted) {
+      names.push_back(fmt::format("{} ({} of {} inodes)", info.name, usage.inode_count,
+                                  info.limits.max_inode_count));
+    }
+  }
+  if (names.empty()) return;
+  warnings.push_back(
+      {"project_quota_reached", PoolHealth::kOk,
+       "these projects have reached a limit, and get EDQUOT: " + SummarizeNames(names),
+       "Remove files from them, or raise the limit with `hivefs project set NAME`."});
+}
+
+}  // namespace hivefs
