@@ -123,6 +123,15 @@ Task<Result<ProjectInfo>> GetProjectByName(ShardRouter& router, std::string name
 }
 
 Task<Status> RemoveProject(ShardRouter& router, ProjectInfo project, TimePoint deadline) {
+  const ListSnapshotsReply listed = HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, ListSnapshotsRequest{project.id}, deadline));
+  for (const SnapshotInfo& snapshot : listed.snapshots) {
+    if (snapshot.state == SnapshotState::kDeleting) continue;
+    co_return MakeError(
+        ErrorCode::kFailedPrecondition,
+        "project {0} has snapshots; first run `hivefs snapshot remove {1} --project {0}`",
+        project.name, snapshot.name);
+  }
   while (true) {
     const auto root = HIVEFS_CO_TRY(co_await FindProjectRoot(router, project.id, deadline));
     if (!root) break;

@@ -20,8 +20,8 @@ Task<Result<ProjectInfo>> CreateProject(ShardRouter& router, std::string name, s
 // kNotFound for an unknown name. It also accepts the made-up name of an unnamed project.
 Task<Result<ProjectInfo>> GetProjectByName(ShardRouter& router, std::string name,
                                            TimePoint deadline);
-// Removes the project and its root, which must be empty. A repetition completes an interrupted
-// call.
+// Removes the project and its root, which must be empty and have no snapshot of its own. A
+// repetition completes an interrupted call.
 Task<Status> RemoveProject(ShardRouter& router, ProjectInfo project, TimePoint deadline);
 
 struct ListedProject {

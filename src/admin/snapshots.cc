@@ -35,7 +35,7 @@ std::vector<std::string> ListSpaceHolders(const SnapshotSurvey& survey) {
   std::multimap<uint64_t, std::string, std::greater<>> names;
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
     if (snapshot.usage.extent_bytes > 0)
-      names.emplace(snapshot.usage.extent_bytes, snapshot.info.name);
+      names.emplace(snapshot.usage.extent_bytes, snapshot.info.GetLabel());
   }
   std::vector<std::string> holders;
   holders.reserve(names.size());
@@ -91,12 +91,14 @@ JsonValue ConvertSnapshotToJson(const SnapshotInfo& snapshot) {
   JsonValue hosts = JsonValue::array();
   for (const auto& [name, journal] : snapshot.lacking_hosts)
     hosts.push_back({{"name", EscapeName(name)}, {"journal", FormatJournalId(journal)}});
-  return {{"name", snapshot.name},
-          {"number", snapshot.id.number.value},
-          {"create_time", FormatCreateTime(snapshot)},
-          {"is_held", snapshot.is_held},
-          {"intervals", FormatIntervals(snapshot)},
-          {"lacking_hosts", hosts}};
+  return {
+      {"name", snapshot.name},
+      {"project", snapshot.project_name.empty() ? JsonValue() : JsonValue(snapshot.project_name)},
+      {"number", snapshot.id.number.value},
+      {"create_time", FormatCreateTime(snapshot)},
+      {"is_held", snapshot.is_held},
+      {"intervals", FormatIntervals(snapshot)},
+      {"lacking_hosts", hosts}};
 }
 
 JsonValue ConvertSnapshotsToJson(const SnapshotSurvey& survey) {
@@ -114,13 +116,15 @@ JsonValue ConvertSnapshotsToJson(const SnapshotSurvey& survey) {
 }
 
 std::string FormatSnapshotTable(const SnapshotSurvey& survey) {
-  std::vector<TableRow> rows{{"NAME", "CREATED", "STATE", "RETAINS", "KEPT BY", "LACKS"}};
+  std::vector<TableRow> rows{
+      {"NAME", "PROJECT", "CREATED", "STATE", "RETAINS", "KEPT BY", "LACKS"}};
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
     std::vector<std::string> reasons = FormatIntervals(snapshot.info);
     if (snapshot.info.is_held) reasons.emplace_back("hold");
     const std::vector<std::string> hosts = ListLackingHostNames(snapshot.info);
-    rows.push_back({snapshot.info.name, FormatCreateTime(snapshot.info),
-                    std::string(snapshot.GetStateName()),
+    rows.push_back({snapshot.info.name,
+                    snapshot.info.project_name.empty() ? "-" : snapshot.info.project_name,
+                    FormatCreateTime(snapshot.info), std::string(snapshot.GetStateName()),
                     survey.shard_error.ok() ? FormatSize(snapshot.usage.extent_bytes) : "unknown",
                     reasons.empty() ? "-" : fmt::to_string(fmt::join(reasons, ",")),
                     hosts.empty() ? "-" : SummarizeNames(hosts)});
@@ -149,7 +153,7 @@ void CheckSnapshots(const SnapshotSurvey& survey, std::vector<PoolWarning>& warn
   std::vector<std::string> damaged_names;
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
     if (snapshot.is_unknown || !snapshot.lost_shards.empty())
-      damaged_names.push_back(snapshot.info.name);
+      damaged_names.push_back(snapshot.info.GetLabel());
   }
   if (!damaged_names.empty()) {
     warnings.push_back(

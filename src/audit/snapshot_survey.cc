@@ -7,29 +7,28 @@
 namespace hivefs {
 namespace {
 
-using SnapshotsByNumber = std::map<SnapshotNumber, SurveyedSnapshot>;
+using SnapshotsById = std::map<SnapshotId, SurveyedSnapshot>;
 
 // `before` and `after` enclose the shard's report, so a concurrent change explains no difference.
 void AddShardReports(const ListSnapshotsReply& before, const ListSnapshotsReply& after,
                      ShardId shard, const std::vector<ShardSnapshotReport>& reports,
-                     SnapshotsByNumber& snapshots) {
-  std::set<SnapshotNumber> retained;
+                     SnapshotsById& snapshots) {
+  std::set<SnapshotId> retained;
   for (const auto& [id, is_deleting, usage] : reports) {
-    if (!is_deleting) retained.insert(id.number);
-    if (!snapshots.contains(id.number)) {
+    if (!is_deleting) retained.insert(id);
+    if (!snapshots.contains(id)) {
       if (std::ranges::count(before.snapshots, id, &SnapshotInfo::id) > 0 ||
           (id.number > before.last_number && id.number <= after.last_number)) {
         continue;
       }
-      snapshots[id.number] = {.info = {id, fmt::format("unknown-{}", id.number)},
-                              .is_unknown = true};
+      snapshots[id] = {.info = {id, fmt::format("unknown-{}", id.number)}, .is_unknown = true};
     }
-    snapshots[id.number].usage.version_count += usage.version_count;
-    snapshots[id.number].usage.extent_bytes += usage.extent_bytes;
+    snapshots[id].usage.version_count += usage.version_count;
+    snapshots[id].usage.extent_bytes += usage.extent_bytes;
   }
   for (const SnapshotInfo& earlier : before.snapshots) {
-    const auto later = snapshots.find(earlier.id.number);
-    if (earlier.state == SnapshotState::kComplete && !retained.contains(earlier.id.number) &&
+    const auto later = snapshots.find(earlier.id);
+    if (earlier.state == SnapshotState::kComplete && !retained.contains(earlier.id) &&
         later != snapshots.end() && later->second.info.state == SnapshotState::kComplete) {
       later->second.lost_shards.push_back(shard);
     }
@@ -57,18 +56,22 @@ Task<Result<SnapshotSurvey>> SurveySnapshots(ShardRouter& router, ProjectId proj
   const auto after = HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, get_deadline()));
 
   SnapshotSurvey survey{.schedule = after.schedule, .schedule_error = after.schedule_error};
-  SnapshotsByNumber snapshots;
-  for (const SnapshotInfo& info : after.snapshots) snapshots[info.id.number].info = info;
+  SnapshotsById snapshots;
+  for (const SnapshotInfo& info : after.snapshots) snapshots[info.id].info = info;
   for (size_t index = 0; index < reports.size(); ++index) {
     if (!reports[index].ok()) {
       survey.shard_error = reports[index].status();
       continue;
     }
-    std::erase_if(*reports[index],
-                  [&](const auto& report) { return report.snapshot.project != project; });
+    std::erase_if(*reports[index], [&](const auto& report) {
+      return project != kRootProject && report.snapshot.project != project;
+    });
     AddShardReports(before, after, map->metadata_shards[index].id, *reports[index], snapshots);
   }
-  for (auto& [number, snapshot] : snapshots) survey.snapshots.push_back(std::move(snapshot));
+  for (auto& [id, snapshot] : snapshots) survey.snapshots.push_back(std::move(snapshot));
+  std::ranges::sort(survey.snapshots, {}, [](const auto& snapshot) {
+    return std::pair(snapshot.info.id.number, snapshot.info.id.project);
+  });
   co_return survey;
 }
 
@@ -78,7 +81,7 @@ Task<Result<SnapshotAudit>> AuditSnapshots(ShardRouter& router,
   const std::shared_ptr<const ShardMap> map = router.GetShardMap();
   if (map->GetLevels().node < kLevel1) co_return SnapshotAudit{};
   std::map<SnapshotNumber, std::set<ShardId>> inconsistent_shards;
-  std::map<SnapshotNumber, InodeId> chunk_users;
+  std::map<SnapshotId, InodeId> chunk_users;
   do {
     const auto page = missing_hashes.first(std::min<size_t>(missing_hashes.size(), page_count));
     missing_hashes = missing_hashes.subspan(page.size());
@@ -100,15 +103,15 @@ Task<Result<SnapshotAudit>> AuditSnapshots(ShardRouter& router,
   for (const auto& [info, usage, is_unknown, lost_shards] : survey.snapshots) {
     names[info.id.number] = info.name;
     const auto report = [&](const std::string& problem) {
-      audit.problems.push_back(fmt::format("snapshot {}: {}", info.name, problem));
+      audit.problems.push_back(fmt::format("snapshot {}: {}", info.GetLabel(), problem));
     };
     if (is_unknown) report("the control group does not know it");
     if (!lost_shards.empty())
       report(fmt::format("metadata shards {} have lost it", fmt::join(lost_shards, ", ")));
-    const auto user = chunk_users.find(info.id.number);
+    const auto user = chunk_users.find(info.id);
     const bool lacks_chunk = user != chunk_users.end() && info.state != SnapshotState::kDeleting;
     if (lacks_chunk) report(fmt::format("its inode {} uses a missing chunk", user->second));
-    if (lacks_chunk || !lost_shards.empty()) audit.damaged_snapshots.push_back(info.name);
+    if (lacks_chunk || !lost_shards.empty()) audit.damaged_snapshots.push_back(info.GetLabel());
   }
   for (const auto& [number, shards] : inconsistent_shards) {
     audit.problems.push_back(fmt::format(

@@ -25,7 +25,8 @@ struct SnapshotSurvey {
 };
 
 // Compares the control group's list of snapshots with those of the metadata shards. Each of the
-// three rounds of requests gets `timeout`, if that is set.
+// three rounds of requests gets `timeout`, if that is set. kRootProject also selects the snapshots
+// of all projects.
 Task<Result<SnapshotSurvey>> SurveySnapshots(ShardRouter& router, ProjectId project,
                                              std::optional<Duration> timeout);
 

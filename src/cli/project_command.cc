@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include "admin/projects.h"
+#include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/pool_path.h"
 #include "config/quantity.h"
@@ -17,6 +18,8 @@ struct ProjectArguments {
   std::string path;
   std::optional<std::string> max_size;
   std::optional<std::string> max_inodes;
+  std::optional<bool> is_scratch;
+  std::optional<std::string> retention_rules;
   bool use_json = false;
 };
 
@@ -41,7 +44,7 @@ Result<uint64_t> ParseLimit(std::string_view option, const std::string& text,
 }
 
 Result<ProjectChange> ParseProjectChange(const ProjectArguments& arguments) {
-  ProjectChange change;
+  ProjectChange change{.is_scratch = arguments.is_scratch};
   if (arguments.max_size)
     change.max_bytes = HIVEFS_TRY(ParseLimit("--max-size", *arguments.max_size, ParseSize));
   if (arguments.max_inodes) {
@@ -49,6 +52,20 @@ Result<ProjectChange> ParseProjectChange(const ProjectArguments& arguments) {
         HIVEFS_TRY(ParseLimit("--max-inodes", *arguments.max_inodes, ParseInodeCount));
   }
   return change;
+}
+
+Result<std::optional<SnapshotSchedule>> ParseScheduleChange(const ProjectArguments& arguments) {
+  if (!arguments.retention_rules) return std::optional<SnapshotSchedule>();
+  if (absl::AsciiStrToLower(*arguments.retention_rules) == kNoLimit)
+    return std::optional(SnapshotSchedule());
+  return std::optional(HIVEFS_TRY(ParseSnapshotSchedule(*arguments.retention_rules)));
+}
+
+Task<Status> ApplyScheduleChange(ShardRouter& router, ProjectId project,
+                                 std::optional<SnapshotSchedule> schedule) {
+  if (!schedule) co_return Status();
+  const SetSnapshotScheduleRequest request{project, *schedule};
+  co_return (co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout)).status();
 }
 
 std::string DescribeLimits(const ProjectInfo& project) {
@@ -63,10 +80,12 @@ std::string DescribeLimits(const ProjectInfo& project) {
 
 Task<Status> RunProjectCreate(ShardRouter& router, const ProjectArguments& arguments) {
   const ProjectChange settings = HIVEFS_CO_TRY(ParseProjectChange(arguments));
+  const auto schedule = HIVEFS_CO_TRY(ParseScheduleChange(arguments));
   HIVEFS_CO_TRY(co_await RequireProjectLevels(router));
   const std::string path = ConvertToPoolPath(arguments.path);
   const ProjectInfo project = HIVEFS_CO_TRY(
       co_await CreateProject(router, arguments.name, path, settings, GetTime() + kCommandTimeout));
+  HIVEFS_CO_TRY(co_await ApplyScheduleChange(router, project.id, schedule));
   fmt::print("{}", arguments.use_json
                        ? FormatJson(ConvertProjectToJson(project))
                        : fmt::format("Created project {} at {} in the pool. {}", project.name,
@@ -89,11 +108,13 @@ Task<Status> RunProjectList(ShardRouter& router, const ProjectArguments& argumen
 
 Task<Status> RunProjectSet(ShardRouter& router, const ProjectArguments& arguments) {
   const ProjectChange change = HIVEFS_CO_TRY(ParseProjectChange(arguments));
+  const auto schedule = HIVEFS_CO_TRY(ParseScheduleChange(arguments));
   HIVEFS_CO_TRY(co_await RequireProjectLevels(router));
   const TimePoint deadline = GetTime() + kCommandTimeout;
   ProjectInfo project = HIVEFS_CO_TRY(co_await GetProjectByName(router, arguments.name, deadline));
   const ChangeProjectRequest request{project.id, change};
   project = HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, deadline));
+  HIVEFS_CO_TRY(co_await ApplyScheduleChange(router, project.id, schedule));
   fmt::print("{}", arguments.use_json ? FormatJson(ConvertProjectToJson(project))
                                       : DescribeLimits(project));
   co_return Status();
@@ -114,6 +135,10 @@ void AddSettingOptions(CLI::App& command, ProjectArguments& arguments) {
                      "Limit the file data before deduplication: a size such as 10T, or none");
   command.add_option("--max-inodes", arguments.max_inodes,
                      "Limit the number of files and directories: a number, or none");
+  command.add_flag("--scratch,!--no-scratch", arguments.is_scratch,
+                   "Omit the project from new snapshots of the pool");
+  command.add_option("--keep", arguments.retention_rules,
+                     "Schedule snapshots of the project: rules such as 15m:8,1h:24, or none");
   AddJsonFlag(command, arguments.use_json);
 }
 

@@ -141,15 +141,14 @@ HostStatus Filesystem::GetHostStatus() {
   return status;
 }
 
-Task<Result<FilesystemSpace>> Filesystem::GetSpace(InodeId inode) {
-  HostComponents& host = BeginOperation();
-  ProjectId project;
-  if (inode && inode != kRootInode &&
-      CheckProjectLevels(*host.context.router->GetShardMap()).ok()) {
-    const Result<HostInodePointer> known = co_await host.reader.GetKnownInode(inode);
-    if (known.ok()) project = (*known)->state.GetProject();
-  }
-  co_return co_await host.space.GetSpace(project);
+Task<ProjectId> Filesystem::FindProject(InodeId inode) {
+  if (inode == kRootInode) co_return kRootProject;
+  const Result<HostInodePointer> known = co_await host_->reader.GetKnownInode(inode);
+  co_return known.ok() ? (*known)->state.GetProject() : kRootProject;
+}
+
+Task<Result<FilesystemSpace>> Filesystem::GetSpace(ProjectId project) {
+  co_return co_await BeginOperation().space.GetSpace(project);
 }
 
 }  // namespace hivefs

@@ -61,8 +61,10 @@ class Filesystem {
   HostStatus GetHostStatus();
   // How often an eviction or a refusal has cost this mount some ownerships.
   uint64_t GetLossCount() const;
-  // Reports the limits and usage of the project of `inode`, if that has limits.
-  Task<Result<FilesystemSpace>> GetSpace(InodeId inode = {});
+  // Returns kRootProject if `inode` cannot be read.
+  Task<ProjectId> FindProject(InodeId inode);
+  // Reports the limits and usage of `project`, if that has limits.
+  Task<Result<FilesystemSpace>> GetSpace(ProjectId project = kRootProject);
 
   // Names.
   Task<Result<EntryReply>> Lookup(InodeId parent, std::string name);

@@ -48,8 +48,11 @@ bool ControlState::ApplyCommand(const ControlCommand& command) {
     snapshots_.ApplyCommand(*change);
     return true;
   }
-  if (const auto* change = std::get_if<ProjectCatalogCommand>(&command))
+  if (const auto* change = std::get_if<ProjectCatalogCommand>(&command)) {
+    if (change->erased_project)
+      snapshots_.ApplyCommand({.schedule = std::pair(*change->erased_project, SnapshotSchedule())});
     return projects_.ApplyCommand(*change);
+  }
   if (const auto* map = std::get_if<ShardMap>(&command)) {
     // The validation compares only what all valid maps share, so every replica gets one result.
     if (map->version <= map_version_ || !ValidateNextShardMap(*router_.GetShardMap(), *map).ok())

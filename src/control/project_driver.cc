@@ -46,6 +46,7 @@ Task<Result<ProjectInfo>> ProjectDriver::HandleRequest(ChangeProjectRequest requ
 }
 
 Task<Result<EmptyReply>> ProjectDriver::HandleRequest(EraseProjectRequest request) {
+  if (request.project == kRootProject) co_return EmptyReply{};
   HIVEFS_CO_TRY(co_await AdmitChange());
   HIVEFS_CO_TRY(co_await CommitChange({.erased_project = request.project}));
   co_return EmptyReply{};

@@ -18,17 +18,20 @@ std::string MakeInfoKey(SnapshotId id) { return MakeKey(kInfoPrefix, id.project,
 }  // namespace
 
 void SnapshotCatalog::ApplyCommand(const SnapshotCatalogCommand& command) {
-  if (const auto& snapshot = command.stored_snapshot) {
-    snapshots_[snapshot->id] = *snapshot;
-    store_.Put(MakeInfoKey(snapshot->id), EncodeToString(*snapshot));
-    last_number_ = std::max(last_number_, snapshot->id.number);
+  for (const SnapshotInfo& snapshot : command.stored_snapshots) {
+    snapshots_[snapshot.id] = snapshot;
+    store_.Put(MakeInfoKey(snapshot.id), EncodeToString(snapshot));
+    last_number_ = std::max(last_number_, snapshot.id.number);
     store_.Put(kLastNumberKey, EncodeToString(last_number_));
   }
   if (command.erased_snapshot) {
     snapshots_.erase(*command.erased_snapshot);
     store_.Delete(MakeInfoKey(*command.erased_snapshot));
   }
-  if (const auto& schedule = command.schedule) {
+  if (const auto& schedule = command.schedule; schedule && schedule->second.empty()) {
+    schedules_.erase(schedule->first);
+    store_.Delete(MakeKey(kSchedulePrefix, schedule->first));
+  } else if (schedule) {
     schedules_[schedule->first] = schedule->second;
     store_.Put(MakeKey(kSchedulePrefix, schedule->first), EncodeToString(*schedule));
   }
@@ -68,6 +71,10 @@ std::vector<const SnapshotInfo*> SnapshotCatalog::ListCompleteSnapshots(ProjectI
     if (entry->second.state == SnapshotState::kComplete) complete.push_back(&entry->second);
   }
   return complete;
+}
+
+size_t SnapshotCatalog::CountProjectSnapshots() const {
+  return snapshots_.size() - std::distance(snapshots_.begin(), snapshots_.lower_bound({{1}, {}}));
 }
 
 }  // namespace hivefs

@@ -9,9 +9,9 @@ namespace hivefs {
 
 // The driver checks each change before it proposes it, so a change has no precondition.
 struct SnapshotCatalogCommand {
-  std::optional<SnapshotInfo> stored_snapshot;
+  std::vector<SnapshotInfo> stored_snapshots;
   std::optional<SnapshotId> erased_snapshot;
-  std::optional<std::pair<ProjectId, SnapshotSchedule>> schedule;
+  std::optional<std::pair<ProjectId, SnapshotSchedule>> schedule;  // An empty one is erased.
 };
 
 // The control group's replicated list of snapshots and schedules.
@@ -30,6 +30,9 @@ class SnapshotCatalog {
   SnapshotNumber last_number() const { return last_number_; }
   // The project's complete snapshots, oldest first. The pointers are valid until the next command.
   std::vector<const SnapshotInfo*> ListCompleteSnapshots(ProjectId project) const;
+
+  // The number of snapshots of single projects, in any state.
+  size_t CountProjectSnapshots() const;
 
  private:
   ShardStore& store_;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/snapshot_cut.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -31,28 +30,26 @@ Task<Result<std::vector<typename Request::Reply>>> RunRound(ShardRouter& router,
 }
 
 // Returns once every shard has applied its Cut.
-Task<Result<std::vector<std::vector<CutOwner>>>> CutShards(ShardRouter& router, SnapshotId snapshot,
-                                                           uint32_t max_delay_ms) {
-  HIVEFS_CO_TRY(co_await RunRound(router, BeginCutRequest{snapshot.number, max_delay_ms}));
-  CutRequest request{snapshot.number, {snapshot.project}, max_delay_ms};
+Task<Result<std::vector<std::vector<CutOwner>>>> CutShards(ShardRouter& router,
+                                                           CutRequest request) {
+  HIVEFS_CO_TRY(co_await RunRound(router, BeginCutRequest{request.number, request.max_delay_ms}));
   co_return co_await RunRound(router, std::move(request));
 }
 
 }  // namespace
 
-Task<Result<std::vector<LackingHost>>> RunSnapshotCut(ShardRouter& router, SnapshotId snapshot,
-                                                      Duration max_delay) {
+Task<Result<std::vector<LackingHost>>> RunSnapshotCut(ShardRouter& router, CutRequest cut) {
   RpcEndpoint& endpoint = router.GetEndpoint();
   const std::set<JournalId> journals = endpoint.ListConnectedJournals();
   const TimePoint start_time = GetTime();
   const std::map<JournalId, MountId> drained_mounts = co_await CallHosts(
-      endpoint, journals, BeginWriteThroughRequest{snapshot.number}, kHostConfirmationTimeout);
+      endpoint, journals, BeginWriteThroughRequest{cut.number}, kHostConfirmationTimeout);
   const TimePoint drain_time = GetTime();
-  const auto owners = co_await CutShards(router, snapshot, max_delay / 1ms);
+  const auto owners = co_await CutShards(router, cut);
 
   // No later change is in the snapshot, so hosts need not wait for the last round. After a
   // failure, a silent host must not postpone the deletion, which ends the shards' delays.
-  const EndWriteThroughRequest end_request{snapshot.number};
+  const EndWriteThroughRequest end_request{cut.number};
   std::set<JournalId> drained_journals;
   for (const JournalId journal : journals) {
     if (owners.ok() && drained_mounts.contains(journal)) {
@@ -68,10 +65,10 @@ Task<Result<std::vector<LackingHost>>> RunSnapshotCut(ShardRouter& router, Snaps
     confirmations.SetValue(
         co_await CallHosts(endpoint, drained_journals, end_request, kCutRoundTimeout));
   });
-  HIVEFS_CO_TRY(co_await RunRound(router, EndCutRequest{snapshot.number}));
-  spdlog::info("cut {}: {} of {} hosts drained in {} ms, and the shards took {} ms",
-               snapshot.number, drained_mounts.size(), journals.size(),
-               (drain_time - start_time) / 1ms, (GetTime() - drain_time) / 1ms);
+  HIVEFS_CO_TRY(co_await RunRound(router, EndCutRequest{cut.number}));
+  spdlog::info("cut {}: {} of {} hosts drained in {} ms, and the shards took {} ms", cut.number,
+               drained_mounts.size(), journals.size(), (drain_time - start_time) / 1ms,
+               (GetTime() - drain_time) / 1ms);
   std::map<JournalId, bool> is_confirmed = co_await confirmations.GetFuture();
 
   std::map<JournalId, std::string> lacking_names;

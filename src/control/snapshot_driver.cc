@@ -56,6 +56,7 @@ SnapshotDriver::SnapshotDriver(Environment& environment, ShardRouter& router, Re
       co_await BeginDeletion(snapshot);
     });
   }
+  for (const auto& [project, schedule] : catalog_.schedules()) unchecked_projects_.insert(project);
   tasks_.Spawn(RunSchedules());
 }
 
@@ -68,18 +69,27 @@ Task<Value> SnapshotDriver::RunDetached(Task<Value> change) {
 Task<Result<SnapshotInfo>> SnapshotDriver::HandleRequest(CreateSnapshotRequest request) {
   HIVEFS_CO_TRY(ValidateSnapshotName(request.name));
   HIVEFS_CO_TRY(co_await AdmitRequest(request.project));
-  SnapshotInfo snapshot{
-      .id = {request.project}, .name = std::move(request.name), .request_id = request.request_id};
-  co_return co_await RunDetached(CreateSnapshot(std::move(snapshot), request.is_strict));
+  std::set projects(request.further_projects.begin(), request.further_projects.end());
+  projects.insert(request.project);
+  if (projects.size() > (projects.contains(kRootProject) ? 1 : kMaxCutProjectCount)) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a snapshot is of the pool, or of at most {} projects",
+                        kMaxCutProjectCount);
+  }
+  std::vector<SnapshotInfo> snapshots;
+  snapshots.reserve(projects.size());
+  for (const ProjectId project : projects)
+    snapshots.push_back({.id = {project}, .name = request.name, .request_id = request.request_id});
+  co_return co_await RunDetached(CreateSnapshots(std::move(snapshots), request.is_strict));
 }
 
 Task<Result<EmptyReply>> SnapshotDriver::HandleRequest(RemoveSnapshotRequest request) {
-  HIVEFS_CO_TRY(co_await AdmitRequest(request.snapshot.project));
+  HIVEFS_CO_TRY(co_await AdmitRequest(kRootProject));
   co_return co_await RunDetached(RemoveSnapshot(request.snapshot));
 }
 
 Task<Result<EmptyReply>> SnapshotDriver::HandleRequest(HoldSnapshotRequest request) {
-  HIVEFS_CO_TRY(co_await AdmitRequest(request.snapshot.project));
+  HIVEFS_CO_TRY(co_await AdmitRequest(kRootProject));
   co_return co_await RunDetached(HoldSnapshot(request));
 }
 
@@ -93,11 +103,21 @@ Task<Result<ListSnapshotsReply>> SnapshotDriver::HandleRequest(ListSnapshotsRequ
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   ListSnapshotsReply reply{.last_number = catalog_.last_number()};
   for (const auto& [id, snapshot] : catalog_.snapshots()) {
-    if (id.project == request.project) reply.snapshots.push_back(snapshot);
+    if (request.project == kRootProject || id.project == request.project)
+      reply.snapshots.push_back(snapshot);
   }
-  if (catalog_.schedules().contains(request.project)) {
+  std::ranges::sort(reply.snapshots, {},
+                    [](const auto& info) { return std::pair(info.id.number, info.id.project); });
+  if (catalog_.schedules().contains(request.project))
     reply.schedule = catalog_.schedules().at(request.project);
-    reply.schedule_error = schedule_errors_[request.project];
+  for (const auto& [project, error] : schedule_errors_) {
+    if (!catalog_.schedules().contains(project) ||
+        (request.project != kRootProject && request.project != project))
+      continue;
+    const ProjectInfo* info = state_.projects().FindProject(project);
+    reply.schedule_error =
+        info == nullptr ? error : fmt::format("project {}: {}", info->name, error);
+    break;
   }
   co_return reply;
 }
@@ -108,6 +128,14 @@ Task<Result<std::vector<NamedSnapshot>>> SnapshotDriver::HandleRequest(
   std::vector<NamedSnapshot> names;
   for (const SnapshotInfo* snapshot : catalog_.ListCompleteSnapshots(request.project))
     names.push_back({snapshot->name, snapshot->id, snapshot->index});
+  const ProjectInfo* project = state_.projects().FindProject(request.project);
+  if (project == nullptr) co_return names;
+  for (const SnapshotInfo* snapshot : catalog_.ListCompleteSnapshots(kRootProject)) {
+    if (snapshot->id.number > project->last_earlier_snapshot &&
+        snapshot->CoversProject(project->id))
+      names.push_back({snapshot->name, snapshot->id, snapshot->index});
+  }
+  std::ranges::sort(names, {}, [](const NamedSnapshot& snapshot) { return snapshot.id.number; });
   co_return names;
 }
 
@@ -124,7 +152,8 @@ Task<> SnapshotDriver::AwaitDeletions() {
 Task<Status> SnapshotDriver::AdmitRequest(ProjectId project) {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   HIVEFS_CO_TRY(CheckSnapshotLevels(*router_.GetShardMap()));
-  if (project == kRootProject) co_return Status();
+  if (project == kRootProject || state_.projects().FindProject(project) != nullptr)
+    co_return Status();
   co_return MakeError(ErrorCode::kNotFound, "project {} does not exist", project);
 }
 
@@ -135,21 +164,54 @@ Task<> SnapshotDriver::CommitChange(SnapshotCatalogCommand command) {
   catalog_changed_.NotifyAll();
 }
 
-Task<Result<SnapshotInfo>> SnapshotDriver::CreateSnapshot(SnapshotInfo snapshot, bool is_strict) {
+Status SnapshotDriver::CheckNewSnapshot(const SnapshotInfo& snapshot, size_t added_count) const {
+  const ProjectId project = snapshot.id.project;
+  if (project != kRootProject && state_.projects().FindProject(project) == nullptr)
+    return MakeError(ErrorCode::kNotFound, "project {} does not exist", project);
+  // A project's .snapshots lists its own snapshots together with the pool's.
+  const auto check_names = [&](ProjectId first, ProjectId last) -> Status {
+    for (auto other = catalog_.snapshots().lower_bound({first, {}});
+         other != catalog_.snapshots().end() && other->first.project <= last; ++other) {
+      if (other->second.name == snapshot.name && other->second.state == SnapshotState::kComplete)
+        return MakeError(ErrorCode::kAlreadyExists, "snapshot {} already exists",
+                         other->second.GetLabel());
+    }
+    return {};
+  };
+  HIVEFS_TRY(check_names(kRootProject, kRootProject));
+  HIVEFS_TRY(check_names(project, project == kRootProject ? ProjectId{UINT64_MAX} : project));
+  if (catalog_.ListCompleteSnapshots(project).size() >= kMaxSnapshotCount) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "the {} has reached its limit of {} snapshots; remove one with `hivefs "
+                     "snapshot remove NAME`",
+                     project == kRootProject ? "pool" : "project", kMaxSnapshotCount);
+  }
+  if (project != kRootProject &&
+      catalog_.CountProjectSnapshots() + added_count > kMaxProjectSnapshotCount) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        "the projects have reached their common limit of {} snapshots; remove some, or "
+        "take snapshots of the pool, each of which has all projects",
+        kMaxProjectSnapshotCount);
+  }
+  return {};
+}
+
+Task<Result<SnapshotInfo>> SnapshotDriver::CreateSnapshots(std::vector<SnapshotInfo> snapshots,
+                                                           bool is_strict) {
   const Semaphore::Permit permit = co_await cut_mutex_.Acquire();
   // A running removal has freed its name, but may not have recorded the time of its reuse yet.
   std::optional change_permit = co_await change_mutex_.Acquire();
-  const auto others = catalog_.ListCompleteSnapshots(snapshot.id.project);
-  for (const SnapshotInfo* other : others) {
-    if (other->name != snapshot.name) continue;
-    if (snapshot.request_id != 0 && other->request_id == snapshot.request_id) co_return *other;
-    co_return MakeError(ErrorCode::kAlreadyExists, "snapshot {} already exists", snapshot.name);
+  const SnapshotInfo& snapshot = snapshots.front();
+  for (const SnapshotInfo* other : catalog_.ListCompleteSnapshots(snapshot.id.project)) {
+    if (other->name == snapshot.name && snapshot.request_id != 0 &&
+        other->request_id == snapshot.request_id)
+      co_return *other;
   }
-  if (others.size() >= kMaxSnapshotCount) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "the pool has reached its limit of {} snapshots; remove one with `hivefs "
-                        "snapshot remove NAME`",
-                        kMaxSnapshotCount);
+  for (SnapshotInfo& added : snapshots) {
+    HIVEFS_CO_TRY(CheckNewSnapshot(added, snapshots.size()));
+    if (added.id.project != kRootProject)
+      added.project_name = state_.projects().FindProject(added.id.project)->name;
   }
   // This leader does not know which names its predecessors have just freed.
   TimePoint reuse_time = catalog_.last_number() ? start_time_ + kNameReuseDelay : TimePoint{};
@@ -163,7 +225,7 @@ Task<Result<SnapshotInfo>> SnapshotDriver::CreateSnapshot(SnapshotInfo snapshot,
     co_await SleepUntil(next_cut_time_);
     HIVEFS_CO_TRY(co_await CheckPoolForCut());
     const TimePoint start_time = GetTime();
-    Result<SnapshotInfo> complete = co_await TryCut(snapshot, is_strict, max_delay);
+    Result<SnapshotInfo> complete = co_await TryCut(snapshots, is_strict, max_delay);
     // Writers are slowed for at most half of the time, however often snapshots are requested.
     next_cut_time_ = GetTime() + (GetTime() - start_time);
     if (complete.ok()) co_return complete;
@@ -200,33 +262,48 @@ Task<Status> SnapshotDriver::CheckPoolForCut() {
                       "a snapshot needs a leader of every metadata shard: {}", status.message());
 }
 
-Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(SnapshotInfo snapshot, bool is_strict,
-                                                  Duration max_delay) {
-  snapshot.create_time = environment_.GetWallTime();
-  snapshot.id.number =
-      ChooseNumber(std::max(catalog_.last_number(), last_shard_number_), snapshot.create_time);
-  snapshot.index = ChooseIndex(snapshot.id.project);
-  co_await CommitChange({.stored_snapshot = snapshot});
-  Result<std::vector<LackingHost>> hosts = co_await RunSnapshotCut(router_, snapshot.id, max_delay);
+Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(std::vector<SnapshotInfo> snapshots,
+                                                  bool is_strict, Duration max_delay) {
+  const Timestamp now = environment_.GetWallTime();
+  CutRequest cut{.number = ChooseNumber(std::max(catalog_.last_number(), last_shard_number_), now),
+                 .max_delay_ms = static_cast<uint32_t>(max_delay / 1ms)};
+  if (snapshots.front().id.project == kRootProject) {
+    for (const auto& [id, project] : state_.projects().projects()) {
+      if (project.is_scratch) cut.omitted_projects.push_back(id);
+    }
+  }
+  for (SnapshotInfo& snapshot : snapshots) {
+    snapshot.create_time = now;
+    snapshot.id.number = cut.number;
+    snapshot.index = ChooseIndex(snapshot.id.project);
+    snapshot.omitted_projects = cut.omitted_projects;
+    cut.projects.push_back(snapshot.id.project);
+  }
+  co_await CommitChange({.stored_snapshots = snapshots});
+  Result<std::vector<LackingHost>> hosts = co_await RunSnapshotCut(router_, std::move(cut));
   if (hosts.ok() && is_strict && !hosts->empty()) hosts = DescribeLackingHosts(*hosts);
   if (!hosts.ok()) {
     if (hosts.status().code() == ErrorCode::kConflict)
       last_shard_number_ = std::max(last_shard_number_, SnapshotNumber{hosts.status().detail()});
-    co_await BeginDeletion(snapshot);
+    for (const SnapshotInfo& snapshot : snapshots) co_await BeginDeletion(snapshot);
     co_return hosts.status();
   }
-  snapshot.state = SnapshotState::kComplete;
-  snapshot.lacking_hosts = *std::move(hosts);
-  co_await CommitChange({.stored_snapshot = snapshot});
-  co_return snapshot;
+  for (SnapshotInfo& snapshot : snapshots) {
+    snapshot.state = SnapshotState::kComplete;
+    snapshot.lacking_hosts = *hosts;
+  }
+  co_await CommitChange({.stored_snapshots = snapshots});
+  for (const SnapshotInfo& snapshot : snapshots) unchecked_projects_.insert(snapshot.id.project);
+  co_return snapshots.front();
 }
 
 // Indexes rotate, so that the inode numbers of a deleted snapshot return as late as possible.
 uint32_t SnapshotDriver::ChooseIndex(ProjectId project) const {
+  const uint32_t base_index = project == kRootProject ? 0 : kMaxSnapshotIndex;
   const auto others = catalog_.ListCompleteSnapshots(project);
-  uint32_t index = others.empty() ? 0 : others.back()->index;
+  uint32_t index = others.empty() ? base_index : others.back()->index;
   do {
-    index = (index % kMaxSnapshotIndex) + 1;
+    index = base_index + (index % kMaxSnapshotIndex) + 1;
   } while (std::ranges::count(others, index, &SnapshotInfo::index) > 0);
   return index;
 }
@@ -246,8 +323,9 @@ Task<Result<EmptyReply>> SnapshotDriver::RemoveSnapshot(SnapshotId id) {
   }
   if (snapshot.is_held) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "snapshot {0} is held; run `hivefs snapshot release {0}` first",
-                        snapshot.name);
+                        "snapshot {} is held; run `hivefs snapshot release {}{}` first",
+                        snapshot.GetLabel(), snapshot.name,
+                        id.project ? " --project " + snapshot.project_name : "");
   }
   if (snapshot.state == SnapshotState::kComplete) co_await BeginDeletion(snapshot);
   co_return EmptyReply{};
@@ -262,7 +340,9 @@ Task<Result<EmptyReply>> SnapshotDriver::HoldSnapshot(HoldSnapshotRequest reques
   }
   SnapshotInfo snapshot = found->second;
   snapshot.is_held = request.is_held;
-  co_await CommitChange({.stored_snapshot = std::move(snapshot)});
+  SnapshotCatalogCommand command{.stored_snapshots = {snapshot}};
+  co_await CommitChange(std::move(command));
+  unchecked_projects_.insert(snapshot.id.project);
   co_return EmptyReply{};
 }
 
@@ -270,13 +350,15 @@ Task<Result<EmptyReply>> SnapshotDriver::SetSchedule(SetSnapshotScheduleRequest 
   const Semaphore::Permit permit = co_await change_mutex_.Acquire();
   co_await CommitChange({.schedule = std::pair(request.project, std::move(request.schedule))});
   schedule_errors_.erase(request.project);
+  unchecked_projects_.insert(request.project);
   co_return EmptyReply{};
 }
 
 Task<> SnapshotDriver::BeginDeletion(SnapshotInfo snapshot) {
   const bool had_name =
       std::exchange(snapshot.state, SnapshotState::kDeleting) == SnapshotState::kComplete;
-  co_await CommitChange({.stored_snapshot = snapshot});
+  SnapshotCatalogCommand command{.stored_snapshots = {snapshot}};
+  co_await CommitChange(std::move(command));
   std::erase_if(name_reuse_times_, [](const auto& entry) { return entry.second <= GetTime(); });
   if (had_name) name_reuse_times_[snapshot.name] = GetTime() + kNameReuseDelay;
   tasks_.Spawn(FinishDeletion(snapshot.id));
@@ -295,28 +377,61 @@ Task<> SnapshotDriver::FinishDeletion(SnapshotId id) {
 Task<> SnapshotDriver::RunSchedules() {
   while (true) {
     co_await SleepFor(kScheduleCheckInterval);
-    for (const auto& [project, schedule] : std::map(catalog_.schedules())) {
-      const Timestamp now = environment_.GetWallTime();
-      SnapshotInfo snapshot{.id = {project},
-                            .name = MakeScheduledName(now),
-                            .interval_seconds = ListDueIntervals(
-                                schedule, catalog_.ListCompleteSnapshots(project), now)};
-      Status status;
-      if (!snapshot.interval_seconds.empty())
-        status = (co_await CreateSnapshot(std::move(snapshot), /*is_strict=*/false)).status();
-      if (!status.ok() && status.message() != schedule_errors_[project])
-        spdlog::warn("a scheduled snapshot has failed: {}", status.message());
-      schedule_errors_[project] = status.message();
-      co_await RemoveExpiredSnapshots(project);
-      if (!status.ok()) co_await SleepFor(kFailedScheduleDelay);
+    bool has_failed = false;
+    for (ProjectId next_project;;) {
+      const std::vector<SnapshotInfo> due = ListDueSnapshots(next_project);
+      if (due.empty()) break;
+      const Status status = (co_await CreateSnapshots(due, /*is_strict=*/false)).status();
+      for (const SnapshotInfo& snapshot : due) SetScheduleError(snapshot.id.project, status);
+      has_failed |= !status.ok();
+      next_project.value = due.back().id.project.value + 1;
     }
+    for (const ProjectId project : std::exchange(unchecked_projects_, {}))
+      co_await RemoveExpiredSnapshots(project);
+    if (has_failed) co_await SleepFor(kFailedScheduleDelay);
+  }
+}
+
+// A project that is at its limit must not fail the cut of the others.
+std::vector<SnapshotInfo> SnapshotDriver::ListDueSnapshots(ProjectId first_project) {
+  const Timestamp now = environment_.GetWallTime();
+  std::vector<SnapshotInfo> due;
+  for (auto entry = catalog_.schedules().lower_bound(first_project);
+       entry != catalog_.schedules().end() && due.size() < kMaxCutProjectCount; ++entry) {
+    const auto& [project, schedule] = *entry;
+    std::vector<uint64_t> intervals =
+        ListDueIntervals(schedule, catalog_.ListCompleteSnapshots(project), now);
+    if (intervals.empty()) {
+      schedule_errors_.erase(project);
+      continue;
+    }
+    SnapshotInfo snapshot{.id = {project},
+                          .name = MakeScheduledName(now, project),
+                          .interval_seconds = std::move(intervals)};
+    if (const Status status = CheckNewSnapshot(snapshot, due.size() + 1); !status.ok()) {
+      SetScheduleError(project, status);
+      continue;
+    }
+    due.push_back(std::move(snapshot));
+    if (project == kRootProject) break;
+  }
+  return due;
+}
+
+void SnapshotDriver::SetScheduleError(ProjectId project, const Status& status) {
+  if (status.ok()) {
+    schedule_errors_.erase(project);
+  } else if (std::exchange(schedule_errors_[project], status.message()) != status.message()) {
+    spdlog::warn("a scheduled snapshot has failed: {}", status.message());
   }
 }
 
 Task<> SnapshotDriver::RemoveExpiredSnapshots(ProjectId project) {
   const Semaphore::Permit permit = co_await change_mutex_.Acquire();
-  while (const auto id = FindExpiredSnapshot(catalog_.schedules().at(project),
-                                             catalog_.ListCompleteSnapshots(project))) {
+  while (catalog_.schedules().contains(project)) {
+    const auto id = FindExpiredSnapshot(catalog_.schedules().at(project),
+                                        catalog_.ListCompleteSnapshots(project));
+    if (!id) break;
     co_await BeginDeletion(catalog_.snapshots().at(*id));
   }
 }

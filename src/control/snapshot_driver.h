@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "async/notifier.h"
 #include "async/task_scope.h"
 #include "control/control_state.h"
@@ -30,10 +32,14 @@ class SnapshotDriver {
   Task<Status> AdmitRequest(ProjectId project);
   Task<> CommitChange(SnapshotCatalogCommand command);
 
-  // `snapshot` has the fields that its request or schedule determines.
-  Task<Result<SnapshotInfo>> CreateSnapshot(SnapshotInfo snapshot, bool is_strict);
+  // Takes `snapshots` in one cut, and returns the first. They have one name, and the fields that
+  // their request or schedule determines. A snapshot of the pool has its own cut.
+  Task<Result<SnapshotInfo>> CreateSnapshots(std::vector<SnapshotInfo> snapshots, bool is_strict);
+  // Checks the name, and the limits with `added_count` new snapshots of projects.
+  Status CheckNewSnapshot(const SnapshotInfo& snapshot, size_t added_count) const;
   Task<Status> CheckPoolForCut();
-  Task<Result<SnapshotInfo>> TryCut(SnapshotInfo snapshot, bool is_strict, Duration max_delay);
+  Task<Result<SnapshotInfo>> TryCut(std::vector<SnapshotInfo> snapshots, bool is_strict,
+                                    Duration max_delay);
   uint32_t ChooseIndex(ProjectId project) const;
 
   Task<Result<EmptyReply>> RemoveSnapshot(SnapshotId id);
@@ -43,6 +49,10 @@ class SnapshotDriver {
   Task<> FinishDeletion(SnapshotId id);
 
   Task<> RunSchedules();
+  // Returns the due snapshots of the next cut, from the schedules of `first_project` and later
+  // ones.
+  std::vector<SnapshotInfo> ListDueSnapshots(ProjectId first_project);
+  void SetScheduleError(ProjectId project, const Status& status);
   Task<> RemoveExpiredSnapshots(ProjectId project);
 
   Environment& environment_;
@@ -57,6 +67,7 @@ class SnapshotDriver {
   SnapshotNumber last_shard_number_;  // The latest cut that a shard has reported.
   std::map<std::string, TimePoint> name_reuse_times_;
   std::map<ProjectId, std::string> schedule_errors_;
+  std::set<ProjectId> unchecked_projects_;  // Their snapshots may have expired.
   Notifier catalog_changed_;
   TaskScope tasks_;
 };

@@ -48,8 +48,9 @@ std::optional<SnapshotId> FindExpiredSnapshot(const SnapshotSchedule& schedule,
   return oldest;
 }
 
-std::string MakeScheduledName(Timestamp time) {
-  return fmt::format("auto-{:%Y-%m-%d-%H%M%S}", fmt::gmtime(time.seconds));
+std::string MakeScheduledName(Timestamp time, ProjectId project) {
+  return fmt::format("{}-{:%Y-%m-%d-%H%M%S}", project == kRootProject ? "auto" : "project",
+                     fmt::gmtime(time.seconds));
 }
 
 }  // namespace hivefs

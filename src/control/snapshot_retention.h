@@ -20,6 +20,8 @@ std::optional<SnapshotId> FindExpiredSnapshot(const SnapshotSchedule& schedule,
                                               std::span<const SnapshotInfo* const> snapshots);
 
 // Returns a name such as "auto-2027-01-10-041500", in UTC.
-std::string MakeScheduledName(Timestamp time);
+// That of a project's snapshot begins with "project" instead, because a project also shows the
+// pool's.
+std::string MakeScheduledName(Timestamp time, ProjectId project = kRootProject);
 
 }  // namespace hivefs

@@ -212,9 +212,10 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
 }
 
 Task<Status> HandleGetSpace(FuseRequest& request) {
-  const bool is_live = !SnapshotNodeTable::IsSnapshotNode(request.node());
-  const InodeId inode = is_live ? request.inode() : InodeId{};
-  ReplySpace(request, HIVEFS_CO_TRY(co_await request.filesystem().GetSpace(inode)));
+  ProjectId project;
+  if (!SnapshotNodeTable::IsSnapshotNode(request.node()))
+    project = co_await request.filesystem().FindProject(request.inode());
+  ReplySpace(request, HIVEFS_CO_TRY(co_await request.filesystem().GetSpace(project)));
   co_return Status();
 }
 

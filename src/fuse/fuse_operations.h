@@ -21,6 +21,7 @@ Status ReplyXattrBytes(KernelRequest& request, const std::string& bytes, size_t 
 Status ReplyXattrNames(KernelRequest& request, const std::vector<std::string>& names,
                        size_t capacity);
 
+Task<Status> HandleLiveLookup(FuseRequest& request, std::string name);
 void ReplySpace(KernelRequest& request, const FilesystemSpace& space);
 
 // Returns the result of an LSEEK in a file of `size` bytes. `seek` finds the exact boundaries.

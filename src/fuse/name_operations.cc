@@ -162,6 +162,10 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 
 }  // namespace
 
+Task<Status> HandleLiveLookup(FuseRequest& request, std::string name) {
+  return HandleLookup(request, std::move(name));
+}
+
 Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
   const uint32_t uid = request.GetCaller().uid;
   if (uid == 0) co_return Status();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/ids.h"
 
 namespace hivefs {
@@ -11,7 +13,9 @@ using ProjectId = Id<struct ProjectIdTag>;
 // The inodes that are in no other project.
 inline constexpr ProjectId kRootProject{};
 
-// `project` is not kRootProject.
-constexpr InodeId GetProjectRoot(ProjectId project) { return {project.value}; }
+// Returns the pool's root for kRootProject.
+constexpr InodeId GetProjectRoot(ProjectId project) {
+  return {std::max<uint64_t>(project.value, 1)};
+}
 
 }  // namespace hivefs

@@ -6,6 +6,15 @@
 
 namespace hivefs {
 
+std::string SnapshotInfo::GetLabel() const {
+  return project_name.empty() ? name : fmt::format("{} of project {}", name, project_name);
+}
+
+bool SnapshotInfo::CoversProject(ProjectId project) const {
+  return id.project ? id.project == project
+                    : !std::ranges::binary_search(omitted_projects, project);
+}
+
 Status CheckSnapshotLevels(const ShardMap& map) { return CheckProjectLevels(map, "a snapshot"); }
 
 Status ValidateSnapshotName(std::string_view name) { return ValidateObjectName("snapshot", name); }

@@ -13,10 +13,14 @@
 
 namespace hivefs {
 
-inline constexpr size_t kMaxSnapshotCount = 256;  // Of one project.
+inline constexpr size_t kMaxSnapshotCount = 256;  // Of the pool, or of one project.
+// Of all projects together. Each metadata shard has a row in memory for each.
+inline constexpr size_t kMaxProjectSnapshotCount = 8192;
+inline constexpr size_t kMaxCutProjectCount = 256;  // The projects whose snapshots share one cut.
 inline constexpr size_t kMaxRetentionRuleCount = 16;
 inline constexpr uint64_t kMaxRetentionIntervalSeconds = uint64_t{3660} * 86400;
-// A snapshot's index fills the 9 high bits of its inode numbers, and is never 0.
+// A snapshot's index fills the 10 high bits of its inode numbers. That of the pool's snapshots is
+// from 1 to this value, and that of a project's is in the following range of the same length.
 inline constexpr uint32_t kMaxSnapshotIndex = 511;
 static_assert(kMaxSnapshotIndex > kMaxSnapshotCount);
 // A host may use a snapshot's name for this long after it sent its request. The name is given to no
@@ -36,11 +40,17 @@ struct SnapshotInfo {
   std::string name;
   SnapshotState state = SnapshotState::kCreating;
   Timestamp create_time;
-  uint32_t index = 0;  // Unique among the project's complete snapshots.
+  uint32_t index = 0;  // Unique among the complete snapshots that have a given file.
   uint64_t request_id = 0;
   bool is_held = false;
-  std::vector<uint64_t> interval_seconds;  // Of the retention rules for which it was taken.
-  std::vector<LackingHost> lacking_hosts;  // Empty if the snapshot is exact.
+  std::vector<uint64_t> interval_seconds;   // Of the retention rules for which it was taken.
+  std::vector<LackingHost> lacking_hosts;   // Empty if the snapshot is exact.
+  std::string project_name;                 // Empty in a snapshot of the pool.
+  std::vector<ProjectId> omitted_projects;  // Of a snapshot of the pool. Sorted.
+
+  // The name, with that of its project.
+  std::string GetLabel() const;
+  bool CoversProject(ProjectId project) const;
 };
 
 // Takes a snapshot in each period of `interval_seconds`, and keeps the newest `keep_count`.
@@ -65,6 +75,8 @@ struct CreateSnapshotRequest {
   std::string name;
   uint64_t request_id = 0;  // Random. A repeated request gets the snapshot of the first.
   bool is_strict = false;   // Fails instead of listing a lacking host.
+  // Each gets a snapshot of the same instant as `project`, which is then not kRootProject.
+  std::vector<ProjectId> further_projects;
 };
 
 // Starts the deletion, also of a snapshot that only metadata shards know. RunGcRequest awaits it.
@@ -107,7 +119,7 @@ struct ListSnapshotsRequest {
       .name = "control.ListSnapshots", .allowed_roles = kAdminRoles, .min_level = kLevel1};
   using Reply = ListSnapshotsReply;
 
-  ProjectId project;
+  ProjectId project;  // kRootProject also selects the snapshots of all projects.
 };
 
 struct NamedSnapshot {
@@ -116,7 +128,8 @@ struct NamedSnapshot {
   uint32_t index = 0;
 };
 
-// For hosts: the complete snapshots, oldest first.
+// For hosts: the complete snapshots of the project, and those of the pool that have it, oldest
+// first.
 struct ListSnapshotNamesRequest {
   static constexpr Method kMethod{
       .name = "control.ListSnapshotNames", .allowed_roles = kAllRoles, .min_level = kLevel1};

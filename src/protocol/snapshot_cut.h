@@ -61,6 +61,7 @@ struct CutRequest {
   SnapshotNumber number;
   std::vector<ProjectId> projects;
   uint32_t max_delay_ms = 0;
+  std::vector<ProjectId> omitted_projects;  // From a snapshot of the pool. Sorted.
 };
 
 // Ends the delay. Fails with kConflict if the shard has applied a commit decision since its
@@ -105,7 +106,7 @@ struct AuditSnapshotsReply {
   // Their versions disagree with their index of changes or with their usage.
   std::vector<SnapshotNumber> inconsistent_snapshots;
   // The snapshots whose versions use one of the chunks, each with one such file.
-  std::map<SnapshotNumber, InodeId> chunk_users;
+  std::map<SnapshotId, InodeId> chunk_users;
 };
 
 // Scans all versions of a shard.

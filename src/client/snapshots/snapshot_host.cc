@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "client/recovery/pool_growth.h"
+#include "transfer/inode_paths.h"
 
 namespace hivefs {
 
@@ -42,17 +43,33 @@ SnapshotHost::SnapshotHost(Environment& environment, const FilesystemOptions& op
       reader_(*router_, chunks_, registry_, options.memory_bytes / 2) {}
 
 Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory) {
-  const auto names = HIVEFS_CO_TRY(co_await reader_.ListSnapshots(kRootProject));
-  const auto found = std::ranges::find(names.snapshots, name, &NamedSnapshot::name);
-  if (found == names.snapshots.end()) {
+  const std::filesystem::path path = (std::filesystem::path("/") / subdirectory).lexically_normal();
+  // A snapshot of one project is found through the live path of the project's root.
+  std::filesystem::path root_path;
+  for (const std::filesystem::path& component : path) {
+    root_path /= component;
+    ProjectId project;
+    if (root_path != "/") {
+      const Result<Inode> live = co_await LookupPath(*router_, root_path, kNoDeadline);
+      if (!live.ok()) break;
+      if (!live->IsProjectRoot()) continue;
+      project = live->GetProject();
+    }
+    const auto names = HIVEFS_CO_TRY(co_await reader_.ListSnapshots(project));
+    const auto found = std::ranges::find(names.snapshots, name, &NamedSnapshot::name);
+    if (found == names.snapshots.end()) continue;
+    snapshot_ = found->id;
+    root_ = GetProjectRoot(project);
+    break;
+  }
+  if (!snapshot_.number) {
     co_return MakeError(ErrorCode::kNotFound,
-                        "snapshot {:?} does not exist; `hivefs snapshot list` shows the names",
+                        "snapshot {:?} does not exist; `hivefs snapshot list` shows the names, and "
+                        "that of a project needs a --subdirectory in the project",
                         name);
   }
-  snapshot_ = found->id;
-  const std::filesystem::path path = (std::filesystem::path("/") / subdirectory).lexically_normal();
-  for (const std::filesystem::path& component : path.relative_path()) {
-    if (component.empty()) continue;
+  for (const std::filesystem::path& component : path.lexically_relative(root_path)) {
+    if (component.empty() || component == ".") continue;
     const auto child = HIVEFS_CO_TRY(co_await reader_.Lookup(snapshot_, root_, component));
     if (!child || !child->IsDirectory()) {
       co_return MakeError(ErrorCode::kNotFound, "snapshot {} has no directory {:?}: {:?} is {}",

@@ -9,18 +9,25 @@ namespace {
 
 using InodePointer = SnapshotReader::InodePointer;
 
-constexpr KernelNodeId kListNode = SnapshotNodeTable::kListNode;
 constexpr double kImmutableTimeoutSeconds = 86400;
 constexpr double kListTimeoutSeconds = 1;
 // FUSE has one st_dev, and cp refuses to restore a file onto one with the same inode number.
-constexpr int kIndexShift = 55;
-static_assert(kMaxSnapshotIndex >> (64 - kIndexShift) == 0);
-constexpr uint64_t kListInodeNumber = (uint64_t{1} << kIndexShift) - 1;
+constexpr int kIndexShift = 54;
+static_assert((2 * kMaxSnapshotIndex) >> (64 - kIndexShift) == 0);
 constexpr uint64_t kDotCookie = 1;
 constexpr uint64_t kDotDotCookie = 2;
 
 uint64_t GetInodeNumber(const SnapshotInode& location) {
   return (uint64_t{location.index} << kIndexShift) | location.inode.value;
+}
+
+// No snapshot has the highest index.
+uint64_t GetListInodeNumber(ProjectId project) {
+  return (UINT64_MAX << kIndexShift) | project.value;
+}
+
+std::optional<ProjectId> FindListProject(const KernelRequest& request) {
+  return SnapshotNodeTable::FindListProject(request.node());
 }
 
 // Reads use the page cache, so a large st_blksize would only enlarge the buffers of stdio and
@@ -32,9 +39,9 @@ struct stat MakeSnapshotStat(const SnapshotInode& location, const Inode& inode) 
 }
 
 // A link count of 1 tells tree walkers that the number of subdirectories is unknown.
-struct stat MakeListStat(KernelRequest& request) {
+struct stat MakeListStat(KernelRequest& request, ProjectId project) {
   const Timestamp now = request.session().environment.GetWallTime();
-  return ConvertToStat({{kListInodeNumber},
+  return ConvertToStat({{GetListInodeNumber(project)},
                         {.mode = S_IFDIR | 0555,
                          .link_count = 1,
                          .access_time = now,
@@ -59,25 +66,28 @@ void SendSnapshotEntry(KernelRequest& request, const fuse_entry_param& entry) {
 
 Task<Result<InodePointer>> ReadSnapshotInode(KernelRequest& request) {
   static const auto kListInode = std::make_shared<const Inode>();
-  if (request.node() == kListNode) co_return kListInode;
+  if (FindListProject(request)) co_return kListInode;
   const SnapshotInode location = HIVEFS_CO_TRY(GetSnapshotInode(request));
   co_return co_await request.session().snapshots.GetInode(location.snapshot, location.inode);
 }
 
-Task<Status> LookUpSnapshotRoot(KernelRequest& request, std::string name) {
+Task<Status> LookUpSnapshotRoot(KernelRequest& request, ProjectId project, std::string name) {
   SnapshotReader& reader = request.session().snapshots;
-  const auto [snapshots, expiry] = HIVEFS_CO_TRY(co_await reader.ListSnapshots(kRootProject));
+  const auto [snapshots, expiry] = HIVEFS_CO_TRY(co_await reader.ListSnapshots(project));
   const auto found = std::ranges::find(snapshots, name, &NamedSnapshot::name);
   if (found == snapshots.end()) co_return Status::FromErrno(ENOENT);
-  const InodePointer root = HIVEFS_CO_TRY(co_await reader.GetInode(found->id, kRootInode));
-  fuse_entry_param entry = GrantSnapshotEntry(request, {found->id, found->index}, *root);
+  const InodePointer root =
+      HIVEFS_CO_TRY(co_await reader.GetInode(found->id, GetProjectRoot(project)));
+  fuse_entry_param entry =
+      GrantSnapshotEntry(request, {found->id, found->index, {}, project}, *root);
   entry.entry_timeout = std::max(0.0, std::chrono::duration<double>(expiry - GetTime()).count());
   SendSnapshotEntry(request, entry);
   co_return Status();
 }
 
 Task<Status> HandleSnapshotLookup(KernelRequest& request, std::string name) {
-  if (request.node() == kListNode) co_return co_await LookUpSnapshotRoot(request, std::move(name));
+  if (const auto project = FindListProject(request))
+    co_return co_await LookUpSnapshotRoot(request, *project, std::move(name));
   const SnapshotInode directory = HIVEFS_CO_TRY(GetSnapshotInode(request));
   const InodePointer inode = HIVEFS_CO_TRY(co_await request.session().snapshots.Lookup(
       directory.snapshot, directory.inode, std::move(name)));
@@ -93,8 +103,8 @@ void ForgetSnapshotNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_cou
 }
 
 Task<Status> HandleSnapshotAttributes(KernelRequest& request, FuseFile /*file*/) {
-  if (request.node() == kListNode) {
-    const struct stat attributes = MakeListStat(request);
+  if (const auto project = FindListProject(request)) {
+    const struct stat attributes = MakeListStat(request, *project);
     request.SendReply(fuse_reply_attr, &attributes, kListTimeoutSeconds);
     co_return Status();
   }
@@ -128,14 +138,15 @@ Listing ListDotNames(uint64_t cookie, uint64_t own_number, uint64_t parent_numbe
   return entries;
 }
 
-Task<Result<Listing>> ListSnapshotRoots(KernelRequest& request, uint64_t cookie) {
-  const auto names =
-      HIVEFS_CO_TRY(co_await request.session().snapshots.ListSnapshots(kRootProject));
-  Listing entries = ListDotNames(cookie, kListInodeNumber, kRootInode.value);
+Task<Result<Listing>> ListSnapshotRoots(KernelRequest& request, ProjectId project,
+                                        uint64_t cookie) {
+  const auto names = HIVEFS_CO_TRY(co_await request.session().snapshots.ListSnapshots(project));
+  const InodeId root = GetProjectRoot(project);
+  Listing entries = ListDotNames(cookie, GetListInodeNumber(project), root.value);
   for (const auto& [name, id, index] : names.snapshots) {
     const uint64_t position = id.number.value + kDotDotCookie;
     if (position <= cookie) continue;
-    entries.push_back({name, {GetInodeNumber({id, index, kRootInode})}, S_IFDIR, position});
+    entries.push_back({name, {GetInodeNumber({id, index, root})}, S_IFDIR, position});
   }
   co_return entries;
 }
@@ -150,7 +161,8 @@ Task<Result<Listing>> ListSnapshotDirectory(KernelRequest& request, SnapshotInod
     const InodePointer inode = HIVEFS_CO_TRY(co_await ReadSnapshotInode(request));
     const bool is_mount_root = request.node() == SnapshotNodeTable::kRootNode;
     uint64_t parent_number = get_number(is_mount_root ? inode->id : inode->parent);
-    if (!is_mount_root && inode->id == kRootInode) parent_number = kListInodeNumber;
+    if (!is_mount_root && inode->id == GetProjectRoot(directory.list_project))
+      parent_number = GetListInodeNumber(directory.list_project);
     entries = ListDotNames(cookie, get_number(inode->id), parent_number);
   }
   Listing page = HIVEFS_CO_TRY(co_await request.session().snapshots.ReadDirectory(
@@ -167,8 +179,8 @@ Task<Status> HandleSnapshotListing(KernelRequest& request, size_t size, uint64_t
                                    FuseFile /*file*/) {
   SnapshotInode directory;
   Listing entries;
-  if (request.node() == kListNode) {
-    entries = HIVEFS_CO_TRY(co_await ListSnapshotRoots(request, cookie));
+  if (const auto project = FindListProject(request)) {
+    entries = HIVEFS_CO_TRY(co_await ListSnapshotRoots(request, *project, cookie));
   } else {
     directory = HIVEFS_CO_TRY(GetSnapshotInode(request));
     entries = HIVEFS_CO_TRY(co_await ListSnapshotDirectory(
@@ -188,9 +200,9 @@ Task<Status> HandleSnapshotListing(KernelRequest& request, size_t size, uint64_t
 
 }  // namespace
 
-void ReplySnapshotListEntry(KernelRequest& request) {
-  const fuse_entry_param entry{.ino = kListNode.value,
-                               .attr = MakeListStat(request),
+void ReplySnapshotListEntry(KernelRequest& request, ProjectId project) {
+  const fuse_entry_param entry{.ino = SnapshotNodeTable::GetListNode(project).value,
+                               .attr = MakeListStat(request, project),
                                .attr_timeout = kListTimeoutSeconds,
                                .entry_timeout = kListTimeoutSeconds};
   request.SendReply(fuse_reply_entry, &entry);
@@ -199,7 +211,7 @@ void ReplySnapshotListEntry(KernelRequest& request) {
 Result<SnapshotInode> GetSnapshotInode(KernelRequest& request) {
   if (const auto* node = request.session().snapshot_nodes.FindNode(request.node()))
     return node->location;
-  return Status::FromErrno(request.node() == kListNode ? EISDIR : ESTALE);
+  return Status::FromErrno(FindListProject(request) ? EISDIR : ESTALE);
 }
 
 Task<Status> HandleSnapshotXattr(KernelRequest& request, std::string name, size_t capacity) {

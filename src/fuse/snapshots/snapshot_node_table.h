@@ -1,6 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
 
 #include "client/kernel/kernel_inode_table.h"
 #include "protocol/snapshot_id.h"
@@ -12,15 +15,15 @@ struct SnapshotInode {
   SnapshotId snapshot;
   uint32_t index = 0;  // See SnapshotInfo. It is 0 in a mount of one snapshot.
   InodeId inode;
+  // The project whose list leads to this node. A snapshot of the pool is in several lists, and the
+  // kernel permits only one path to a directory's node.
+  ProjectId list_project;
 };
 
 // The kernel's nodes in snapshots. Their ids are never reused, and differ from those of the live
 // filesystem.
 class SnapshotNodeTable {
  public:
-  // The directory that lists the snapshots. It has no entry in this table.
-  static constexpr KernelNodeId kListNode{uint64_t{3} << 62};
-
   static constexpr KernelNodeId kRootNode{1};
 
   struct Node {
@@ -28,7 +31,15 @@ class SnapshotNodeTable {
     uint64_t lookup_count = 0;
   };
 
-  static bool IsSnapshotNode(KernelNodeId node) { return node >= kListNode; }
+  static bool IsSnapshotNode(KernelNodeId node) { return node.value >= kFirstListNode; }
+  // The directory that lists the snapshots of a project, or of the pool, has no entry in this
+  // table.
+  static KernelNodeId GetListNode(ProjectId project) { return {kFirstListNode + project.value}; }
+  // Returns nullopt unless `node` is a list.
+  static std::optional<ProjectId> FindListProject(KernelNodeId node) {
+    if (node.value < kFirstListNode || node.value >= kFirstTableNode) return std::nullopt;
+    return ProjectId{node.value - kFirstListNode};
+  }
 
   // Returns nullptr for an unknown node. The pointer is valid until the table changes.
   Node* FindNode(KernelNodeId node) {
@@ -40,7 +51,7 @@ class SnapshotNodeTable {
   void SetRoot(const SnapshotInode& location) { nodes_[kRootNode] = {location, UINT64_MAX}; }
 
   KernelNodeId AddLookup(const SnapshotInode& location) {
-    KernelNodeId& node = node_ids_[{location.snapshot, location.inode}];
+    KernelNodeId& node = node_ids_[MakeNodeKey(location)];
     if (!node) node.value = ++last_node_.value;
     ++nodes_.try_emplace(node, Node{location}).first->second.lookup_count;
     return node;
@@ -51,17 +62,26 @@ class SnapshotNodeTable {
     if (found == nullptr) return;
     found->lookup_count -= std::min(count, found->lookup_count);
     if (found->lookup_count > 0) return;
-    node_ids_.erase({found->location.snapshot, found->location.inode});
+    node_ids_.erase(MakeNodeKey(found->location));
     nodes_.erase(node);
   }
 
-  // The last lookup of the list's name in the root has found no real entry.
-  bool shows_list = false;
+  // The roots in which the last lookup of the list's name has found no real entry.
+  absl::flat_hash_set<InodeId> roots_with_list;
 
  private:
+  using NodeKey = std::tuple<SnapshotId, InodeId, ProjectId>;
+
+  static constexpr uint64_t kFirstListNode = uint64_t{6} << 61;
+  static constexpr uint64_t kFirstTableNode = uint64_t{7} << 61;
+
+  static NodeKey MakeNodeKey(const SnapshotInode& location) {
+    return {location.snapshot, location.inode, location.list_project};
+  }
+
   absl::flat_hash_map<KernelNodeId, Node> nodes_;
-  absl::flat_hash_map<std::pair<SnapshotId, InodeId>, KernelNodeId> node_ids_;
-  KernelNodeId last_node_ = kListNode;
+  absl::flat_hash_map<NodeKey, KernelNodeId> node_ids_;
+  KernelNodeId last_node_{kFirstTableNode};
 };
 
 }  // namespace hivefs

@@ -10,8 +10,8 @@ namespace hivefs {
 void AddSnapshotNameOperations(fuse_lowlevel_ops& operations);
 void AddSnapshotFileOperations(fuse_lowlevel_ops& operations);
 
-// Answers a lookup with SnapshotNodeTable::kListNode.
-void ReplySnapshotListEntry(KernelRequest& request);
+// Answers a lookup with the list of the snapshots of `project`.
+void ReplySnapshotListEntry(KernelRequest& request, ProjectId project);
 // Fails with EISDIR for the list, and with ESTALE for an unknown node.
 Result<SnapshotInode> GetSnapshotInode(KernelRequest& request);
 Task<Status> HandleSnapshotXattr(KernelRequest& request, std::string name, size_t capacity);

@@ -38,16 +38,24 @@ void SetRoutes(fuse_lowlevel_ops& operations) {
 bool IsSnapshotEntry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   FuseContext& context = GetLiveContext(FuseDispatcher::FromRequest(request));
   return IsSnapshotNode(parent) ||
-         (parent == FUSE_ROOT_ID && name == kListName && context.snapshot_nodes.shows_list);
+         (name == kListName && context.snapshot_nodes.roots_with_list.contains(
+                                   context.filesystem.GetKernelInodeTable().GetInode({parent})));
 }
 
 Task<Status> HandleListLookup(FuseRequest& request) {
+  const InodeId directory = request.inode();
+  const ProjectId project = co_await request.filesystem().FindProject(directory);
+  if (directory != GetProjectRoot(project))
+    co_return co_await HandleLiveLookup(request, std::string(kListName));
   const EntryReply entry =
       HIVEFS_CO_TRY(co_await request.name_reply().Lookup(std::string(kListName), request.uid()));
-  bool& shows_list = request.context().snapshot_nodes.shows_list;
-  shows_list = !entry.target.inode && request.filesystem().GetSnapshotReader().IsSupported();
-  if (!shows_list) co_return request.ReplyEntry(entry);
-  ReplySnapshotListEntry(request);
+  auto& roots_with_list = request.context().snapshot_nodes.roots_with_list;
+  if (entry.target.inode || !request.filesystem().GetSnapshotReader().IsSupported()) {
+    roots_with_list.erase(directory);
+    co_return request.ReplyEntry(entry);
+  }
+  roots_with_list.insert(directory);
+  ReplySnapshotListEntry(request, project);
   co_return Status();
 }
 
@@ -76,7 +84,7 @@ fuse_lowlevel_ops MakeMountOperations() {
             &Ops::listxattr, &Ops::removexattr, &Ops::create, &Ops::getlk, &Ops::setlk, &Ops::flock,
             &Ops::fallocate, &Ops::readdirplus, &Ops::lseek>(operations);
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    if (parent == FUSE_ROOT_ID && name == kListName)
+    if (!IsSnapshotNode(parent) && name == kListName)
       return DispatchRequest<HandleListLookup>(request, parent);
     RouteByNode<&Ops::lookup>(request, parent, name);
   };

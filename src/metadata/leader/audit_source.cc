@@ -170,7 +170,9 @@ Task<Result<AuditSnapshotsReply>> AuditSource::Handle(AuditSnapshotsRequest requ
     uint64_t checksum_difference = 0;
   };
   std::map<SnapshotNumber, Tally> tallies;
+  std::multimap<SnapshotNumber, SnapshotId> snapshot_ids;
   for (const auto& [id, snapshot] : tables.versions().snapshots()) {
+    snapshot_ids.emplace(id.number, id);
     tallies[id.number].recorded_usage.version_count += snapshot.usage.version_count;
     tallies[id.number].recorded_usage.extent_bytes += snapshot.usage.extent_bytes;
   }
@@ -187,11 +189,17 @@ Task<Result<AuditSnapshotsReply>> AuditSource::Handle(AuditSnapshotsRequest requ
     Tally& tally = tallies[number];
     ++tally.usage.version_count;
     tally.checksum_difference += ComputeCrc32c(key);
+    bool uses_chunk = false;
     for (const ExtentRun& run : DecodeRuns(*version)) {
       tally.usage.extent_bytes += uint64_t{run.count} * run.first.length;
-      if (!hashes.contains(run.first.hash)) continue;
-      for (auto user = tallies.upper_bound(after); user != tallies.upper_bound(number); ++user)
-        reply.chunk_users.try_emplace(user->first, ParseKeyPart<uint64_t>(key, kFirstPartOffset));
+      uses_chunk |= hashes.contains(run.first.hash);
+    }
+    if (!uses_chunk) return;
+    const ProjectId project = tables.versions().FindVersionProject(key, number);
+    const auto end = snapshot_ids.upper_bound(number);
+    for (auto user = snapshot_ids.upper_bound(after); user != end; ++user) {
+      if (tables.versions().CoversProject(user->second, project))
+        reply.chunk_users.try_emplace(user->second, ParseKeyPart<uint64_t>(key, kFirstPartOffset));
     }
   });
   const size_t prefix_size = MakeChangePrefix({}).size();

@@ -35,7 +35,9 @@ Task<Result<EmptyReply>> CutService::Handle(BeginCutRequest request) {
 Task<Result<std::vector<CutOwner>>> CutService::Handle(CutRequest request) {
   context_.cut_gate.SetPhase(request.number, CutPhase::kHolding,
                              GetDelayDeadline(request.max_delay_ms));
-  HIVEFS_CO_TRY(co_await context_.Propose(CutCommand{request.number, std::move(request.projects)}));
+  CutCommand command{request.number, std::move(request.projects),
+                     std::move(request.omitted_projects)};
+  HIVEFS_CO_TRY(co_await context_.Propose(std::move(command)));
   std::vector<CutOwner> owners;
   for (auto& [id, journal] : context_.tables.ListHostJournals()) {
     if (journal.awaits_salvage || HasJournalRows(context_.tables, kOwnerTag, id)) {

@@ -32,6 +32,7 @@ Task<Result<Inode>> SnapshotReadService::Handle(GetSnapshotInodeRequest request)
 Task<Result<std::optional<DirectoryEntry>>> SnapshotReadService::Handle(
     SnapshotLookupRequest request) {
   HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
+  if (IsOmittedRoot(request.snapshot, request.directory)) co_return std::nullopt;
   const std::optional<std::string> row = context_.tables.versions().FindRow(
       request.snapshot.number, MakeKey(kEntryTag, request.directory, GetEntryCookie(request.name)));
   if (!row) co_return std::nullopt;
@@ -42,6 +43,9 @@ Task<Result<std::optional<DirectoryEntry>>> SnapshotReadService::Handle(
 
 Task<Result<ReadSnapshotDirectoryReply>> SnapshotReadService::Handle(
     ReadSnapshotDirectoryRequest request) {
+  HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
+  if (IsOmittedRoot(request.snapshot, request.directory))
+    co_return ReadSnapshotDirectoryReply{.is_end = true};
   ReadSnapshotDirectoryReply reply;
   const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyEntryCount);
   size_t xattr_bytes = 0;
@@ -137,8 +141,17 @@ Task<Result<bool>> SnapshotReadService::VisitRows(SnapshotId snapshot, std::stri
   }
 }
 
+bool SnapshotReadService::IsOmittedRoot(SnapshotId snapshot, InodeId id) {
+  const ProjectId project{id.value};
+  return !context_.tables.versions().CoversProject(snapshot, project) &&
+         context_.tables.FindProject(id) == project;
+}
+
 std::optional<Inode> SnapshotReadService::FindInode(SnapshotId snapshot, InodeId id) {
   std::optional<Inode> inode = context_.tables.versions().FindInode(snapshot, id);
+  // No version has the attributes of an omitted root, and its live ones can change.
+  if (!inode && IsOmittedRoot(snapshot, id))
+    return MakeInode({.parent = id, .mode = S_IFDIR | 0555, .acquire = false}, id, {});
   if (!inode) return std::nullopt;
   inode->owner = {};
   inode->unfinished_size.reset();

@@ -42,6 +42,9 @@ class SnapshotReadService {
   // Visits the rows of [begin, end) until `visitor` returns false. Returns whether it saw them all.
   Task<Result<bool>> VisitRows(SnapshotId snapshot, std::string begin, std::string end,
                                size_t batch_count, RowVisitor visitor);
+  // True for the root of a project that the snapshot does not cover. It appears as an empty
+  // directory.
+  bool IsOmittedRoot(SnapshotId snapshot, InodeId id);
   std::optional<Inode> FindInode(SnapshotId snapshot, InodeId id);
   DirectoryEntry MakeEntry(SnapshotId snapshot, StoredEntry stored, bool with_inode);
 

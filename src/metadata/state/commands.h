@@ -222,6 +222,7 @@ struct BeginCutCommand {
 struct CutCommand {
   SnapshotNumber number;
   std::vector<ProjectId> projects;
+  std::vector<ProjectId> omitted_projects;
 };
 
 // Returns true unless the cut is violated.

@@ -52,6 +52,7 @@ Result<std::string> NormalizeSnapshotRow(std::string_view key, std::string_view 
   if (is_version && value.empty() && GetVersionedKey(key).front() == kInodeTag)
     return MakeError(ErrorCode::kCorruption, "the version of an inode is empty");
   if (is_version && !value.empty()) return NormalizeRow(GetVersionedKey(key), value);
+  if (!is_version && !value.empty()) return ReencodeRow<ProjectId>(key, 2, value);
   return std::string(value);
 }
 
@@ -106,6 +107,8 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<ProjectId>(key, 1, value);
     case kUsageTag:
       return ReencodeRow<ProjectUsage>(key, 1, value);
+    case kOmittedTag:
+      return ReencodeRow<std::vector<ProjectId>>(key, 1, value);
     case kCutTag:
       return ReencodeRow<CutState>(key, 0, value);
     case kChangeTag:

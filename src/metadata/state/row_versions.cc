@@ -1,5 +1,7 @@
 #include "metadata/state/row_versions.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/key.h"
 
 namespace hivefs::metadata {
@@ -17,6 +19,17 @@ std::string MakeVersionKey(std::string_view key, SnapshotNumber number) {
 
 std::string MakeSnapshotKey(SnapshotId snapshot) {
   return MakeKey(kSnapshotTag, snapshot.project, snapshot.number);
+}
+
+// `value` is that of a row of kChangeTag.
+ProjectId DecodeChangeProject(std::string_view value) {
+  return value.empty() ? kRootProject : *Decode<ProjectId>(value);
+}
+
+// The projects whose snapshots can cover `project`.
+absl::InlinedVector<ProjectId, 2> ListCoveringProjects(ProjectId project) {
+  if (project == kRootProject) return {kRootProject};
+  return {project, kRootProject};
 }
 
 // `inode` is a value that the inode has had since the cut of `snapshot`. An absent one has no link.
@@ -58,6 +71,12 @@ void RowVersions::Reload() {
     snapshots_.emplace(id, *Decode<StoredSnapshot>(value));
     return true;
   });
+  omitted_projects_.clear();
+  for (const auto& [id, snapshot] : snapshots_) {
+    if (id.project != kRootProject) break;
+    if (const auto projects = store_.Get(MakeKey(kOmittedTag, id.number)))
+      omitted_projects_[id.number] = *Decode<std::vector<ProjectId>>(*projects);
+  }
 }
 
 void RowVersions::EndCommand() {
@@ -90,6 +109,20 @@ void RowVersions::AddSnapshot(SnapshotId snapshot, uint64_t cut_version) {
   changed_snapshots_.insert(snapshot);
 }
 
+void RowVersions::OmitProjects(SnapshotNumber number, std::vector<ProjectId> projects) {
+  if (projects.empty() || !snapshots_.contains({kRootProject, number})) return;
+  store_.Put(MakeKey(kOmittedTag, number), EncodeToString(projects));
+  omitted_projects_[number] = std::move(projects);
+}
+
+bool RowVersions::CoversProject(SnapshotId snapshot, ProjectId project) const {
+  if (snapshot.project != kRootProject || project == kRootProject)
+    return snapshot.project == project;
+  const auto omitted = omitted_projects_.find(snapshot.number);
+  return omitted == omitted_projects_.end() ||
+         !std::ranges::binary_search(omitted->second, project);
+}
+
 void RowVersions::BeginDeletion(SnapshotId snapshot) {
   if (!IsRetained(snapshot)) return;
   snapshots_.at(snapshot).is_deleting = true;
@@ -104,42 +137,58 @@ bool RowVersions::ContinueDeletion(SnapshotId snapshot) {
   if (!position->second.is_deleting) return false;
   changed_snapshots_.insert(snapshot);
   const std::string prefix = MakeChangePrefix(snapshot);
-  std::vector<std::string> keys;
+  std::vector<std::pair<std::string, ProjectId>> keys;
   store_.Scan(prefix + position->second.next_merged_key, GetPrefixEnd(prefix),
-              [&](std::string_view key, std::string_view /*value*/) {
-                keys.emplace_back(key.substr(prefix.size()));
+              [&](std::string_view key, std::string_view value) {
+                keys.emplace_back(key.substr(prefix.size()), DecodeChangeProject(value));
                 return keys.size() <= kMaxMergedVersionCount;
               });
   size_t run_count = 0;
   for (size_t index = 0; index < keys.size(); ++index) {
+    const auto& [key, project] = keys[index];
     if (index == kMaxMergedVersionCount || run_count >= kMaxMergedRunCount) {
-      position->second.next_merged_key = keys[index];
+      position->second.next_merged_key = key;
       return false;
     }
-    run_count += MergeVersion(position, keys[index]);
+    run_count += MergeVersion(position, project, key);
   }
   snapshots_.erase(position);
+  if (snapshot.project == kRootProject && omitted_projects_.erase(snapshot.number) > 0)
+    store_.Delete(MakeKey(kOmittedTag, snapshot.number));
   return true;
 }
 
-void RowVersions::PrepareInodeWrite(ProjectId project, const Inode& stored) {
+void RowVersions::PrepareInodeWrite(const Inode& stored) {
   if (snapshots_.empty()) return;
   ViolateCut(CutPhase::kHolding);
-  const auto base = FindPreviousRetained({project, kEndNumber});
+  const auto base = FindPreviousRetained(stored.GetProject(), kEndNumber);
   if (base != snapshots_.end() && IsInSnapshot(stored, base->second))
-    PutVersion(base, MakeKey(kInodeTag, stored.id), EncodeToString(stored));
+    PutVersion(base, stored.GetProject(), MakeKey(kInodeTag, stored.id), EncodeToString(stored));
 }
 
-void RowVersions::HideEntry(SnapshotId snapshot, std::string_view key) {
-  const auto position = snapshots_.find(snapshot);
-  if (!HasVersion(key, position, {snapshot.project, kEndNumber})) PutVersion(position, key, "");
+void RowVersions::HideEntry(SnapshotNumber number, ProjectId project, std::string_view key) {
+  const auto snapshot = FindPreviousRetained(project, kEndNumber);
+  if (snapshot != snapshots_.end() && snapshot->first.number == number &&
+      !HasVersion(project, key, number, kEndNumber)) {
+    PutVersion(snapshot, project, key, "");
+  }
+}
+
+ProjectId RowVersions::FindVersionProject(std::string_view key, SnapshotNumber number) {
+  for (const auto& [id, snapshot] : snapshots_) {
+    if (id.number != number) continue;
+    if (const auto value = store_.Get(MakeKey(MakeChangePrefix(id), key)))
+      return DecodeChangeProject(*value);
+  }
+  return kRootProject;
 }
 
 std::optional<Inode> RowVersions::FindInode(SnapshotId snapshot, InodeId id) {
   const std::optional<std::string> row = FindRow(snapshot.number, MakeKey(kInodeTag, id));
   if (!row) return std::nullopt;
   Inode inode = *Decode<Inode>(*row);
-  if (!IsInSnapshot(inode, snapshots_.at(snapshot))) return std::nullopt;
+  if (!IsInSnapshot(inode, snapshots_.at(snapshot)) || !CoversProject(snapshot, inode.GetProject()))
+    return std::nullopt;
   return inode;
 }
 
@@ -191,54 +240,69 @@ SnapshotRange RowVersions::ReadRange(SnapshotNumber number, std::string_view beg
   return range;
 }
 
-RowVersions::Position RowVersions::FindPreviousRetained(SnapshotId end) {
-  for (auto position = snapshots_.lower_bound(end); position != snapshots_.begin();) {
-    if ((--position)->first.project != end.project) break;
-    if (!position->second.is_deleting) return position;
+RowVersions::Position RowVersions::FindPreviousRetained(ProjectId project, SnapshotNumber end) {
+  auto newest = snapshots_.end();
+  for (const ProjectId owner : ListCoveringProjects(project)) {
+    for (auto position = snapshots_.lower_bound({owner, end}); position != snapshots_.begin();) {
+      const SnapshotId id = (--position)->first;
+      if (id.project != owner || (newest != snapshots_.end() && id.number < newest->first.number))
+        break;
+      if (position->second.is_deleting || !CoversProject(id, project)) continue;
+      newest = position;
+      break;
+    }
   }
-  return snapshots_.end();
+  return newest;
 }
 
-// Point reads use the store's Bloom filters. All snapshots after `first` are being deleted, so they
-// are few.
-bool RowVersions::HasVersion(std::string_view key, Position first, SnapshotId end) {
-  return std::any_of(first, snapshots_.lower_bound(end), [&](const auto& snapshot) {
-    return snapshot.second.usage.version_count > 0 &&
+// Point reads use the store's Bloom filters. All covering snapshots after `begin` are being
+// deleted, so they are few.
+bool RowVersions::HasVersion(ProjectId project, std::string_view key, SnapshotNumber begin,
+                             SnapshotNumber end) {
+  const auto has_version = [&](const auto& snapshot) {
+    return snapshot.second.usage.version_count > 0 && CoversProject(snapshot.first, project) &&
            store_.Get(MakeVersionKey(key, snapshot.first.number));
+  };
+  return std::ranges::any_of(ListCoveringProjects(project), [&](ProjectId owner) {
+    return std::any_of(snapshots_.lower_bound({owner, begin}), snapshots_.lower_bound({owner, end}),
+                       has_version);
   });
 }
 
-void RowVersions::SaveVersion(ProjectId project, std::string_view key, bool is_deletion) {
+void RowVersions::PrepareWrite(ProjectId project, std::string_view key, bool is_deletion) {
   HIVEFS_CHECK(key.front() != kInodeTag, "an inode is written without PrepareInodeWrite");
   ViolateCut(CutPhase::kHolding);
-  const SnapshotId end{project, kEndNumber};
-  const auto base = FindPreviousRetained(end);
+  const auto base = FindPreviousRetained(project, kEndNumber);
   if (base == snapshots_.end()) return;
-  const std::optional<std::string> version = store_.Get(MakeVersionKey(key, base->first.number));
+  const SnapshotNumber number = base->first.number;
+  const std::optional<std::string> version = store_.Get(MakeVersionKey(key, number));
   if (version && !(is_deletion && version->empty())) return;
   // A version of a later snapshot that is being deleted is about to become that of `base`.
-  if (HasVersion(key, std::next(base), end)) return;
+  if (HasVersion(project, key, {number.value + 1}, kEndNumber)) return;
   if (version) {
     DeleteVersion(base, key, *version);  // A temporary row leaves no version.
   } else if (const auto value = store_.Get(key); value || !is_deletion) {
-    PutVersion(base, key, value.value_or(""));
+    PutVersion(base, project, key, value.value_or(""));
   }
 }
 
-size_t RowVersions::MergeVersion(Position snapshot, std::string_view key) {
-  const std::optional<std::string> value = store_.Get(MakeVersionKey(key, snapshot->first.number));
+size_t RowVersions::MergeVersion(Position snapshot, ProjectId project, std::string_view key) {
+  const SnapshotNumber number = snapshot->first.number;
+  const std::optional<std::string> value = store_.Get(MakeVersionKey(key, number));
   if (!value) {  // Only a damaged store has an index row without its version.
     store_.Delete(MakeKey(MakeChangePrefix(snapshot->first), key));
     return 0;
   }
   const size_t run_count = DeleteVersion(snapshot, key, *value);
-  const auto previous = FindPreviousRetained(snapshot->first);
+  const auto previous = FindPreviousRetained(project, number);
   if (previous == snapshots_.end()) return run_count;
   if (key.front() == kInodeTag) {
-    if (IsInSnapshot(*Decode<Inode>(*value), previous->second)) PutVersion(previous, key, *value);
+    if (IsInSnapshot(*Decode<Inode>(*value), previous->second))
+      PutVersion(previous, project, key, *value);
     return run_count;
   }
-  if (!HasVersion(key, previous, snapshot->first)) PutVersion(previous, key, *value);
+  if (!HasVersion(project, key, previous->first.number, number))
+    PutVersion(previous, project, key, *value);
   DropRedundantVersion(previous, key);
   return run_count;
 }
@@ -257,11 +321,12 @@ void RowVersions::DropRedundantVersion(Position snapshot, std::string_view key) 
   if (!has_later_version) DeleteVersion(snapshot, key, "");
 }
 
-void RowVersions::PutVersion(Position snapshot, std::string_view key, const std::string& value) {
+void RowVersions::PutVersion(Position snapshot, ProjectId project, std::string_view key,
+                             const std::string& value) {
   store_.Put(MakeVersionKey(key, snapshot->first.number), value);
   const std::string change_key = MakeKey(MakeChangePrefix(snapshot->first), key);
   store_.MarkAbsent(change_key);
-  store_.Put(change_key, {});
+  store_.Put(change_key, project == kRootProject ? std::string() : EncodeToString(project));
   CountVersion(snapshot, key, value, 1);
 }
 

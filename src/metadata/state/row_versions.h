@@ -6,6 +6,10 @@
 // with a number of at least N, or else its live value. Each extent of a version is one reference to
 // its chunk.
 //
+// For each row, only the snapshots that cover its project exist: the project's own, and those of
+// the pool that do not omit it. So the changes since a snapshot of the pool can be in the versions
+// of any later snapshot.
+//
 // Inode::version tells whether an inode has changed or appeared since a snapshot. So inodes need no
 // read of their versions, and a new one gets no version (models/snapshot_inodes.pml).
 
@@ -70,20 +74,25 @@ class RowVersions {
   bool IsRetained(SnapshotId snapshot) const;
   // The number of `snapshot` exceeds all earlier ones.
   void AddSnapshot(SnapshotId snapshot, uint64_t cut_version);
+  // Follows the AddSnapshot of a snapshot of the pool. `projects` is sorted.
+  void OmitProjects(SnapshotNumber number, std::vector<ProjectId> projects);
+  bool CoversProject(SnapshotId snapshot, ProjectId project) const;
   void BeginDeletion(SnapshotId snapshot);
   // Does a bounded part of a deletion. Returns true once `snapshot` is gone.
   bool ContinueDeletion(SnapshotId snapshot);
 
-  // Precedes each write of a row other than an inode.
-  void PrepareWrite(ProjectId project, std::string_view key, bool is_deletion) {
-    if (!snapshots_.empty() && IsVersionedKey(key)) SaveVersion(project, key, is_deletion);
-  }
+  // Precedes each write of an entry or an extent page of `project`.
+  void PrepareWrite(ProjectId project, std::string_view key, bool is_deletion);
   // Precedes each write of an inode. `stored` is its present value, with id 0 if it is absent.
-  void PrepareInodeWrite(ProjectId project, const Inode& stored);
-  // Makes the entry `key` absent in `snapshot`, which was just added.
-  void HideEntry(SnapshotId snapshot, std::string_view key);
+  void PrepareInodeWrite(const Inode& stored);
+  // Makes the entry `key` of `project` absent in the snapshots that the cut `number` has just
+  // added.
+  void HideEntry(SnapshotNumber number, ProjectId project, std::string_view key);
+  // Returns the project of the row `key`, given the number of one of its versions.
+  ProjectId FindVersionProject(std::string_view key, SnapshotNumber number);
 
-  // These three read a retained snapshot. The first omits orphans.
+  // These three read a retained snapshot. The first omits orphans, and the projects that it does
+  // not cover.
   std::optional<Inode> FindInode(SnapshotId snapshot, InodeId id);
   // The other two take the keys of entries and extent pages.
   std::optional<std::string> FindRow(SnapshotNumber number, std::string_view key);
@@ -94,16 +103,17 @@ class RowVersions {
  private:
   using Position = std::map<SnapshotId, StoredSnapshot>::iterator;
 
-  // Returns the newest retained snapshot of the project of `end` that precedes `end`, or end().
-  Position FindPreviousRetained(SnapshotId end);
-  // True if `key` has a version in a snapshot from `first` on that precedes `end`.
-  bool HasVersion(std::string_view key, Position first, SnapshotId end);
-  void SaveVersion(ProjectId project, std::string_view key, bool is_deletion);
+  // Returns the newest retained snapshot before `end` that covers `project`, or end().
+  Position FindPreviousRetained(ProjectId project, SnapshotNumber end);
+  // True if the row `key` of `project` has a version with a number in [begin, end).
+  bool HasVersion(ProjectId project, std::string_view key, SnapshotNumber begin,
+                  SnapshotNumber end);
   // Returns the number of extent runs in the version.
-  size_t MergeVersion(Position snapshot, std::string_view key);
+  size_t MergeVersion(Position snapshot, ProjectId project, std::string_view key);
   // Drops the version of `key` in `snapshot` if it is absent and the last, and the row is absent.
   void DropRedundantVersion(Position snapshot, std::string_view key);
-  void PutVersion(Position snapshot, std::string_view key, const std::string& value);
+  void PutVersion(Position snapshot, ProjectId project, std::string_view key,
+                  const std::string& value);
   size_t DeleteVersion(Position snapshot, std::string_view key, std::string_view value);
   // `sign` is 1 or -1. Returns the number of extent runs in `value`.
   size_t CountVersion(Position snapshot, std::string_view key, std::string_view value, int sign);
@@ -112,6 +122,7 @@ class RowVersions {
   const ReferenceCounter add_reference_;
   CutState cut_;
   std::map<SnapshotId, StoredSnapshot> snapshots_;
+  std::map<SnapshotNumber, std::vector<ProjectId>> omitted_projects_;
   std::set<SnapshotId> changed_snapshots_;  // By the current command.
 };
 

@@ -39,8 +39,9 @@ inline constexpr char kRemovedTag = 'r';  // inode -> ProjectId; see Tables::Fin
 inline constexpr char kUsageTag = 'u';    // project -> ProjectUsage
 
 // Snapshots (row_versions.h). A row key is one of kInodeTag, kEntryTag or kExtentTag.
-inline constexpr char kChangeTag = 'c';    // project, snapshot number, row key -> nothing
-inline constexpr char kSnapshotTag = 'p';  // project, snapshot number -> StoredSnapshot
+inline constexpr char kChangeTag = 'c';    // snapshot id, row key -> the row's ProjectId, if any
+inline constexpr char kOmittedTag = 'o';   // snapshot number -> vector<ProjectId>
+inline constexpr char kSnapshotTag = 'p';  // snapshot id -> StoredSnapshot
 inline constexpr char kCutTag = 's';       // -> CutState
 inline constexpr char kVersionTag = 'v';  // row key, snapshot number -> value, or nothing if absent
 

@@ -14,14 +14,14 @@ Status MakeCutConflict(const CutState& cut, SnapshotNumber number) {
 
 // An incomplete entry becomes visible when a watermark advances, which does not change its row. Its
 // inode is owned, by a journal that has `incomplete_files`.
-void HideIncompleteEntries(Tables& tables, SnapshotId snapshot) {
+void HideIncompleteEntries(Tables& tables, SnapshotNumber number) {
   for (const auto& [journal_id, journal] : tables.ListHostJournals()) {
     if (journal.incomplete_files.empty()) continue;
     for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal_id))) {
       const std::shared_ptr<const Inode> inode = tables.ShareInode(id);
       const std::optional<StoredEntry> entry = tables.FindEntry(inode->parent, inode->name);
       if (!entry || entry->inode != id || !FindAwaitedJournal(tables, *entry)) continue;
-      tables.versions().HideEntry(snapshot,
+      tables.versions().HideEntry(number, tables.FindProject(inode->parent),
                                   MakeKey(kEntryTag, inode->parent, GetEntryCookie(inode->name)));
     }
   }
@@ -48,10 +48,10 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command) {
     return MakeCutConflict(cut, command.number);
   }
   versions.SetCut({cut.number, CutPhase::kHolding, cut.is_violated});
-  for (const ProjectId project : command.projects) {
+  for (const ProjectId project : command.projects)
     versions.AddSnapshot({project, cut.number}, state.tables.GetVersion());
-    if (project == kRootProject) HideIncompleteEntries(state.tables, {project, cut.number});
-  }
+  versions.OmitProjects(cut.number, command.omitted_projects);
+  HideIncompleteEntries(state.tables, cut.number);
   return EmptyReply{};
 }
 

@@ -151,7 +151,7 @@ void Tables::PutInode(Inode inode) {
   const std::shared_ptr<const Inode> stored = ShareInode(inode.id);
   UpdateIndexes(inode.id, *stored, inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
-  versions_.PrepareInodeWrite(kRootProject, *stored);
+  versions_.PrepareInodeWrite(*stored);
   store_.Put(MakeKey(kInodeTag, inode.id), EncodeToString(inode));
   max_inode_ = std::max(max_inode_, inode.id);
   CacheInode(std::make_shared<const Inode>(std::move(inode)));
@@ -161,7 +161,7 @@ void Tables::DeleteInode(const Inode& inode) {
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   const std::shared_ptr<const Inode> stored = ShareInode(inode.id);
   UpdateIndexes(inode.id, *stored, Inode{});
-  versions_.PrepareInodeWrite(kRootProject, *stored);
+  versions_.PrepareInodeWrite(*stored);
   store_.Delete(MakeKey(kInodeTag, inode.id));
   UncacheInode(inode.id);
   if (inode.project &&

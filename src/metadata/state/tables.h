@@ -48,7 +48,7 @@ class Tables {
   }
   template <typename Value>
   void Put(std::string_view key, const Value& value) {
-    versions_.PrepareWrite(kRootProject, key, /*is_deletion=*/false);
+    PrepareWrite(key, /*is_deletion=*/false);
     store_.Put(key, EncodeToString(value));
   }
   // For a short-lived row. `key` must be absent.
@@ -58,7 +58,7 @@ class Tables {
     Put(key, value);
   }
   void Delete(std::string_view key) {
-    versions_.PrepareWrite(kRootProject, key, /*is_deletion=*/true);
+    PrepareWrite(key, /*is_deletion=*/true);
     store_.Delete(key);
   }
   RowVersions& versions() { return versions_; }
@@ -150,6 +150,13 @@ class Tables {
   static constexpr size_t kGroupVersionCount = 4093;  // A prime. Groups share the counters.
 
   static size_t GetVersionIndex(InodeId group) { return group.value % kGroupVersionCount; }
+  // The first part of a versioned key is an inode: a file for its pages, a directory for its
+  // entries.
+  void PrepareWrite(std::string_view key, bool is_deletion) {
+    if (versions_.snapshots().empty() || !IsVersionedKey(key)) return;
+    versions_.PrepareWrite(FindProject({ParseKeyPart<uint64_t>(key, kFirstPartOffset)}), key,
+                           is_deletion);
+  }
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
   std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
   void UncacheInode(InodeId id);
