@@ -9,6 +9,7 @@
 #include "audit/pool_audit.h"
 #include "protocol/chunk_layout.h"
 #include "simulation/runner/fault_schedule.h"
+#include "simulation/runner/project_setup.h"
 #include "simulation/runner/rare_branch_counter.h"
 #include "simulation/workloads/kernel/kernel_workloads.h"
 
@@ -85,7 +86,8 @@ class SeedRun {
   SeedRun(uint64_t seed, SeedOptions options)
       : simulator_(seed, {.role = Role::kAdmin}),
         kind_(options.kind.value_or(GenerateSeedKind(random_))),
-        is_erasure_coded_(options.is_erasure_coded) {}
+        is_erasure_coded_(options.is_erasure_coded),
+        has_projects_(seed % 4 == 3 && cluster_.options().levels == kNewestLevels) {}
   // The applications on the hosts refer to the workloads.
   ~SeedRun() {
     for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
@@ -105,6 +107,7 @@ class SeedRun {
     RunPhase("final replay", ReplayJournals());
     RunPhase("final reads", VerifyFiles());
     RunPhase("exact counts and replicas", AuditSettledPool());
+    for (const auto& workload : workloads_) RunPhase("settled pool", workload->VerifyPool());
     RunPhase("space reclamation", RemoveAllFiles());
     CountPowerLosses();
     event_counts_["simulated_seconds"] = context_.GetElapsedTime() / 1s;
@@ -182,6 +185,8 @@ class SeedRun {
             kind.create(context_, fmt::format("/{}{}", kind.name, workloads_.size())));
       }
     }
+    if (has_projects_ && kind_ == SeedKind::kGeneral && random_.GenerateBool())
+      workloads_.push_back(CreateQuotaWorkload(context_, "/quota"));
     // The workload of a full pool needs its removals to free space.
     if (kind_ != SeedKind::kFullPool && random_.GenerateBool(0.25)) {
       workloads_.push_back(CreateSnapshotWorkload(context_, "/snapshot",
@@ -191,9 +196,11 @@ class SeedRun {
 
   Task<Status> CreateFiles() {
     co_await WaitUntilHealthy(cluster_.router());
+    if (has_projects_) HIVEFS_CO_TRY(co_await CreateWorkloadProjects(context_, workloads_));
     const auto create_files = [this](SimulatedMount& mount) -> Task<Status> {
       for (const auto& workload : workloads_) {
-        HIVEFS_CO_TRY(co_await mount.MakeDirectory(workload->directory()));
+        if (!workload->project())
+          HIVEFS_CO_TRY(co_await mount.MakeDirectory(workload->directory()));
         HIVEFS_CO_TRY(co_await workload->CreateFiles(mount));
       }
       co_return co_await mount.filesystem().Drain();
@@ -353,6 +360,7 @@ class SeedRun {
       HIVEFS_CO_TRY(
           co_await cluster_.router().Call(kControlShard, RemoveSnapshotRequest{snapshot.info.id}));
     }
+    if (has_projects_) HIVEFS_CO_TRY(co_await RemoveAllProjects(cluster_));
     HIVEFS_CO_TRY(co_await cluster_.hosts().back().RunApplication([](SimulatedMount& mount)
                                                                       -> Task<Status> {
       HIVEFS_CO_TRY(co_await mount.RemoveChildren("/"));
@@ -390,6 +398,7 @@ class SeedRun {
   const bool finishes_upgrade_ =
       cluster_.options().levels != kNewestLevels &&
       (cluster_.options().later_erasure_code || random_.GenerateBool(0.7));
+  const bool has_projects_;
   std::unique_ptr<TaskScope> upgrade_tasks_ = std::make_unique<TaskScope>();
 };
 

@@ -13,8 +13,11 @@ class SnapshotWalk {
   SnapshotWalk(SnapshotReader& reader, SnapshotId snapshot)
       : reader_(reader), snapshot_(snapshot) {}
 
-  Task<Result<SnapshotTree>> Run() {
-    HIVEFS_CO_TRY(co_await VisitInode("", {.inode = kRootInode, .type = S_IFDIR}, kRootInode));
+  Task<Result<SnapshotTree>> Run(std::string root_path) {
+    const auto root =
+        HIVEFS_CO_TRY(co_await reader_.GetInode(snapshot_, GetProjectRoot(snapshot_.project)));
+    HIVEFS_CO_TRY(
+        co_await VisitInode(root_path, {.inode = root->id, .type = S_IFDIR}, root->parent));
     for (const auto& [inode, difference] : link_differences_) {
       if (difference == 0) continue;
       co_return MakeError(ErrorCode::kCorruption, "inode {} has {} more links than entries", inode,
@@ -26,8 +29,11 @@ class SnapshotWalk {
  private:
   Task<Status> VisitInode(std::string path, SnapshotEntry entry, InodeId parent) {
     const auto inode = HIVEFS_CO_TRY(co_await reader_.GetInode(snapshot_, entry.inode));
+    // The root of an omitted project is its own parent, and has no times.
+    const bool is_omitted =
+        inode->parent == inode->id && inode->attributes.change_time == Timestamp{};
     if ((inode->attributes.mode & S_IFMT) != entry.type ||
-        (inode->IsDirectory() && inode->parent != parent)) {
+        (inode->IsDirectory() && inode->parent != parent && !is_omitted)) {
       co_return MakeError(ErrorCode::kCorruption, "the inode of {} has another type or parent",
                           path);
     }
@@ -66,9 +72,10 @@ class SnapshotWalk {
 
 }  // namespace
 
-Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot) {
+Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot,
+                                            std::string root_path) {
   SnapshotWalk walk(reader, snapshot);
-  co_return co_await walk.Run();
+  co_return co_await walk.Run(std::move(root_path));
 }
 
 Status CheckSnapshotChanges(const SnapshotTree& earlier, const SnapshotTree& later,

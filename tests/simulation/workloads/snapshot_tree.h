@@ -12,7 +12,9 @@ namespace hivefs {
 using SnapshotTree = std::map<std::string, std::string>;
 
 // Reads a whole snapshot. Fails with kCorruption if its entries disagree with its inodes.
-Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot);
+// `root_path` is that of its project.
+Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot,
+                                            std::string root_path = "");
 // Fails unless `changes` name only paths of the trees, and explain each difference between them.
 Status CheckSnapshotChanges(const SnapshotTree& earlier, const SnapshotTree& later,
                             const std::vector<SnapshotChange>& changes);

@@ -1,6 +1,6 @@
-// An operator takes and removes snapshots of all workloads. Each must be a valid tree that never
-// changes. In this workload's directory, each must also be the state of one instant during its
-// creation, except for the hosts that it lists.
+// An operator takes and removes snapshots of all workloads, or of this one's project. Each must be
+// a valid tree that never changes. In this workload's directory, each must also be the state of one
+// instant during its creation, except for the hosts that it lists.
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -211,7 +211,8 @@ class SnapshotWorkload final : public Workload {
       co_return context_.CheckError(reply.status(), "snapshot_remove");
     }
     const uint64_t id = ++request_count_;
-    const CreateSnapshotRequest request{kRootProject, fmt::format("s{}", id), id,
+    const ProjectId project = project_ && random_.GenerateBool() ? project_ : kRootProject;
+    const CreateSnapshotRequest request{project, fmt::format("s{}", id), id,
                                         random_.GenerateBool(0.1)};
     const Duration start_time = context_.GenerateUniqueTime();
     const Result<SnapshotInfo> info = co_await router.Call(kControlShard, request);
@@ -234,7 +235,8 @@ class SnapshotWorkload final : public Workload {
       Snapshot& snapshot = snapshots_[index];
       if (snapshot.is_removed || (snapshot.tree && !includes_verified)) continue;
       Result<SnapshotTree> tree =
-          co_await ReadSnapshotTree(mount.filesystem().GetSnapshotReader(), snapshot.info.id);
+          co_await ReadSnapshotTree(mount.filesystem().GetSnapshotReader(), snapshot.info.id,
+                                    snapshot.info.id.project ? directory_ : "");
       if (snapshot.is_removed && tree.status().ToErrno() == ESTALE) continue;
       HIVEFS_CO_TRY(tree.status().WithContext("snapshot " + snapshot.info.name));
       if (snapshot.tree) {

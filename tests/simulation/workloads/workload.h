@@ -131,11 +131,19 @@ class Workload {
   virtual Task<Status> Finish() { co_return Status(); }
   // Runs on a new host, when every confirmed change must have reached the hive.
   virtual Task<Status> VerifyFiles(SimulatedMount& /*mount*/) { co_return Status(); }
+  // Runs on the driver, after VerifyFiles, when the pool has settled.
+  virtual Task<Status> VerifyPool() { co_return Status(); }
+  ProjectId project() const { return project_; }
+  // Precedes CreateFiles if the directory is the root of a project.
+  void set_project(ProjectId project) { project_ = project; }
+
+  bool needs_project = false;
 
  protected:
   WorkloadContext& context_;
   SeededRandom& random_;
   const std::string directory_;
+  ProjectId project_;
 };
 
 std::unique_ptr<Workload> CreateSharedFileWorkload(WorkloadContext& context, std::string directory);
@@ -154,6 +162,7 @@ std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::s
 std::unique_ptr<Workload> CreateExportWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateFullPoolWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateQuotaWorkload(WorkloadContext& context, std::string directory);
 // The writers of `has_writers` need journals that lose nothing.
 std::unique_ptr<Workload> CreateSnapshotWorkload(WorkloadContext& context, std::string directory,
                                                  bool has_writers);

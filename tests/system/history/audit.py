@@ -76,9 +76,11 @@ class Audit:
         # The injector's draws depend on the nodes' files, so it must not share the generator.
         self.faults = FaultInjector(cluster, self.recorder, self.workers, random.Random(seed))
 
-    def start_load(self):
+    def start_load(self, prepare_pool=lambda: None):
+        """Calls `prepare_pool` once the initial files exist."""
         self.workers.run_command("create", self.workers.hosts[:1])
         self.drain_host(self.workers.hosts[0])
+        prepare_pool()
         self.workers.start(self.workers.hosts)
         self._start_time = time.monotonic()
 

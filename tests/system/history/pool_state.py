@@ -1,5 +1,6 @@
 """Records the settled pool's own counts, together with an independent recount."""
 
+import errno
 import json
 import os
 import shutil
@@ -50,11 +51,20 @@ class PoolInspector:
             path.with_suffix(".copy").write_bytes(path.read_bytes())
         # The recount takes one command for each file.
         for name in ("archives", "frames", "jobs"):
-            shutil.rmtree(self._mount / name)
+            self._remove_tree(self._mount / name)
         self._record_state()
         for path in self._mount.iterdir():
-            shutil.rmtree(path)
+            self._remove_tree(path)
         self._record_state()
+
+    def _remove_tree(self, path):
+        """A project has the name of its root."""
+        try:
+            shutil.rmtree(path)
+        except OSError as error:
+            if error.errno != errno.EBUSY:
+                raise
+            run_hivefs("project", "remove", path.name, "--config", self._admin_config)
 
     def _query_pool(self, *arguments, check=True):
         process = run_hivefs(*arguments, "--json", "--config", self._admin_config, check=check)

@@ -9,12 +9,13 @@ using RowMap = std::map<std::string, std::string>;
 
 class RowVersionsTest : public ShardStateTest {
  protected:
-  SnapshotId TakeSnapshot() {
+  SnapshotId TakeSnapshot(ProjectId project = kRootProject,
+                          std::vector<ProjectId> omitted_projects = {}) {
     const SnapshotNumber number{++last_number_};
     TakeValue(Apply(BeginCutCommand{number}));
-    TakeValue(Apply(CutCommand{number, {kRootProject}}));
+    TakeValue(Apply(CutCommand{number, {project}, std::move(omitted_projects)}));
     EXPECT_TRUE(*Apply(EndCutCommand{number}));
-    return {kRootProject, number};
+    return {project, number};
   }
 
   void DeleteSnapshot(SnapshotId snapshot) {
@@ -24,7 +25,7 @@ class RowVersionsTest : public ShardStateTest {
   }
 
   void RemoveFile(const std::string& name, InodeId inode) {
-    TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, name}));
+    TakeValue(Execute(kMountA, UnlinkOperation{GetInode(inode).parent, name}));
     ReleaseInode(inode);
     TakeValue(Apply(ReapCommand{{{inode, {}}}}));
   }
@@ -235,13 +236,69 @@ TEST_F(RowVersionsTest, MalformedVersionIsRefused) {
   EXPECT_FALSE(NormalizeRow(MakeKey(kSnapshotTag, kRootProject), "").ok());
 }
 
+TEST_F(RowVersionsTest, ScratchProjectIsNotRetained) {
+  const ProjectId scratch = CreateProject("scratch");
+  const ProjectId other = CreateProject("other");
+  const InodeId file = CreateInode("file", S_IFREG, GetProjectRoot(scratch));
+  // The file has so many pages that they outlast its inode.
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 20000, 10, 0))));
+  const SnapshotId snapshot = TakeSnapshot(kRootProject, {scratch});
+  TakeSnapshot(other);
+  EXPECT_FALSE(versions_.FindInode(snapshot, file));
+  RemoveFile("file", file);
+  ASSERT_TRUE(HasGarbage(tables_));
+  RemoveGarbage();
+  EXPECT_EQ(GetReferenceCounts(), ReferenceCounts());
+  EXPECT_EQ(CountRows(kVersionTag) + CountRows(kRemovedTag), 0);
+}
+
+TEST_F(RowVersionsTest, SnapshotOfAProjectKeepsThePagesOfARemovedInode) {
+  const ProjectId project = CreateProject("project");
+  const InodeId file = CreateInode("file", S_IFREG, GetProjectRoot(project));
+  TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 20000, 10, 0))));
+  const ReferenceCounts counts = GetReferenceCounts();
+  const SnapshotId snapshot = TakeSnapshot(project);
+  RemoveFile("file", file);
+  RemoveGarbage();
+  EXPECT_EQ(GetReferenceCounts(), counts);
+  DeleteSnapshot(snapshot);
+  EXPECT_EQ(GetReferenceCounts(), ReferenceCounts());
+}
+
+// The seeds from this one on also have projects.
+constexpr int kFirstProjectSeed = 20;
+
 class RandomVersionsTest : public RowVersionsTest, public testing::WithParamInterface<int> {
  protected:
+  RandomVersionsTest() {
+    if (GetParam() < kFirstProjectSeed) return;
+    for (const char* name : {"first", "second"}) {
+      const ProjectId project = projects_.emplace_back(CreateProject(name));
+      inode_projects_[GetProjectRoot(project)] = project;
+    }
+  }
+
+  ProjectId PickProject() {
+    return projects_.size() == 1 ? kRootProject : random_.PickElement(projects_);
+  }
+
+  RowMap SelectCoveredRows(SnapshotId snapshot, RowMap rows) {
+    std::erase_if(rows, [&](const auto& row) {
+      const ProjectId project =
+          inode_projects_[{ParseKeyPart<uint64_t>(row.first, kFirstPartOffset)}];
+      return snapshot.project ? project != snapshot.project
+                              : project && project == omitted_projects_[snapshot];
+    });
+    return rows;
+  }
+
   void ChangeRandomFile() {
     const std::string name = std::to_string(random_.GenerateBelow(6));
     InodeId& file = files_[name];
     if (!file) {
-      file = CreateInode(name);
+      const ProjectId project = PickProject();
+      file = CreateInode(name, S_IFREG, GetProjectRoot(project));
+      inode_projects_[file] = project;
     } else if (random_.GenerateBool(0.2)) {
       RemoveFile(name, std::exchange(file, {}));
     } else if (random_.GenerateBool(0.2)) {
@@ -258,8 +315,11 @@ class RandomVersionsTest : public RowVersionsTest, public testing::WithParamInte
   void RunRandomStep() {
     const uint64_t choice = random_.GenerateBelow(20);
     if (choice < 2) {
-      const SnapshotId snapshot = TakeSnapshot();
-      expected_rows_[snapshot] = ReadLiveRows();
+      const ProjectId project = PickProject();
+      const ProjectId omitted = project ? kRootProject : PickProject();
+      const SnapshotId snapshot = TakeSnapshot(project, std::vector(omitted ? 1 : 0, omitted));
+      omitted_projects_[snapshot] = omitted;
+      expected_rows_[snapshot] = SelectCoveredRows(snapshot, ReadLiveRows());
     } else if (choice < 4 && !expected_rows_.empty()) {
       const auto chosen =
           std::next(expected_rows_.begin(),
@@ -279,6 +339,9 @@ class RandomVersionsTest : public RowVersionsTest, public testing::WithParamInte
   }
 
   SeededRandom random_{static_cast<uint64_t>(GetParam())};
+  std::vector<ProjectId> projects_{kRootProject};
+  std::map<InodeId, ProjectId> inode_projects_;
+  std::map<SnapshotId, ProjectId> omitted_projects_;
   std::map<std::string, InodeId> files_;
   std::map<SnapshotId, RowMap> expected_rows_;
   std::vector<SnapshotId> deleted_;
@@ -289,8 +352,9 @@ TEST_P(RandomVersionsTest, SnapshotsKeepTheirRowsAndReferences) {
     RunRandomStep();
     if (step % 10 != 0) continue;
     for (const auto& [snapshot, rows] : expected_rows_) {
-      ASSERT_TRUE(ReadSnapshotRows(snapshot, random_.PickValue({1, 3, 1000})) == rows) << step;
-      for (const auto& [key, value] : ReadLiveRows()) {
+      const RowMap actual_rows = ReadSnapshotRows(snapshot, random_.PickValue({1, 3, 1000}));
+      ASSERT_TRUE(SelectCoveredRows(snapshot, actual_rows) == rows) << step;
+      for (const auto& [key, value] : SelectCoveredRows(snapshot, ReadLiveRows())) {
         if (key.front() == kInodeTag) continue;
         const auto expected = rows.contains(key) ? std::optional(rows.at(key)) : std::nullopt;
         ASSERT_EQ(versions_.FindRow(snapshot.number, key), expected) << step;
@@ -304,10 +368,11 @@ TEST_P(RandomVersionsTest, SnapshotsKeepTheirRowsAndReferences) {
   for (const auto& [snapshot, rows] : expected_rows_) deleted_.push_back(snapshot);
   for (const SnapshotId snapshot : deleted_) DeleteSnapshot(snapshot);
   EXPECT_EQ(CountRows(kVersionTag) + CountRows(kChangeTag) + CountRows(kSnapshotTag), 0);
+  EXPECT_EQ(CountRows(kOmittedTag), 0);
   EXPECT_EQ(GetReferenceCounts(), RecountReferences());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomVersionsTest, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomVersionsTest, testing::Range(0, 2 * kFirstProjectSeed));
 
 }  // namespace
 }  // namespace hivefs::metadata

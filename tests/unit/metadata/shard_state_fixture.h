@@ -7,6 +7,7 @@
 
 #include "metadata/state/commands.h"
 #include "metadata/state/file_map.h"
+#include "metadata/state/operations/create.h"
 
 namespace hivefs::metadata {
 
@@ -107,6 +108,17 @@ class ShardStateTest : public testing::Test {
     const InodeId id = MakeInodeId(*Apply(AllocateSerialsRequest{1}), GetSlot(parent));
     TakeValue(Execute(kMountA, CreateOperation{parent, name, id, type | 0644}));
     return id;
+  }
+
+  // Creates the root of a project in the pool's root.
+  ProjectId CreateProject(const std::string& name) {
+    Register({kProjectMount});
+    const InodeId id = MakeInodeId(*Apply(AllocateSerialsRequest{1}), GetSlot(kRootInode));
+    const CreateOperation create{
+        .parent = kRootInode, .name = name, .inode = id, .mode = S_IFDIR | 0755, .acquire = false};
+    TakeValue(
+        Apply(ExecuteCommand{MakeRequestKey(kProjectMount), PlanProjectRoot(create, {})->steps}));
+    return {id.value};
   }
 
   // Returns a commit of host A's next record.
