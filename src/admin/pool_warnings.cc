@@ -4,7 +4,7 @@
 
 #include "admin/formatting.h"
 #include "admin/host_warnings.h"
-#include "admin/projects.h"
+#include "admin/project_output.h"
 #include "admin/recovery_warnings.h"
 #include "admin/redundancy_warnings.h"
 #include "admin/snapshots.h"

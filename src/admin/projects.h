@@ -1,14 +1,11 @@
 #pragma once
 
-// The administrator's operations on projects, and views of them (docs/administration/projects.md).
+// The administrator's operations on projects (docs/administration/projects.md).
 
-#include "admin/formatting.h"
 #include "protocol/project.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
-
-struct PoolWarning;
 
 // CheckProjectLevels for a command. Its error also names the nodes or hosts that hold a level back.
 Task<Status> RequireProjectLevels(ShardRouter& router, std::string feature = "a project");
@@ -35,11 +32,5 @@ struct ProjectList {
 };
 
 Task<Result<ProjectList>> ListProjects(ShardRouter& router, TimePoint deadline);
-
-JsonValue ConvertProjectToJson(const ProjectInfo& project);
-JsonValue ConvertProjectsToJson(const ProjectList& list);
-std::string FormatProjectTable(const ProjectList& list);
-// Appends the warnings about the projects that have reached a limit.
-void CheckProjects(const std::vector<ProjectReport>& projects, std::vector<PoolWarning>& warnings);
 
 }  // namespace hivefs

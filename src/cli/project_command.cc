@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include "admin/projects.h"
+#include "admin/project_output.h"
 #include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/pool_path.h"
