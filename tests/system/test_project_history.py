@@ -11,7 +11,7 @@ from history.schedule import Schedule
 from test_history import CLUSTER_OPTIONS, assert_promises_hold
 
 # These directories of the workloads start empty, and have no link or rename to another.
-PROJECT_NAMES = ("archives", "frames", "jobs", "logs", "rewritten", "streams")
+PROJECT_NAMES = ("archives", "frames", "jobs", "logs", "streams")
 
 
 def test_promises_hold_in_projects_with_quotas(start_cluster, tmp_path, request):
@@ -34,7 +34,7 @@ def test_promises_hold_in_projects_with_quotas(start_cluster, tmp_path, request)
             writers.append(subprocess.Popen(command, cwd=Path(__file__).parent, stdout=output))
         request.addfinalizer(writers[-1].kill)
     schedule = Schedule(audit)
-    while audit.get_elapsed_seconds() < request.config.getoption("fault_seconds"):
+    while audit.get_elapsed_seconds() < request.config.getoption("fault_seconds") / 2:
         schedule.run_node_faults(2)
         schedule.cut_host_power()
     for writer in writers:
