@@ -159,8 +159,9 @@ void PairRenames(std::vector<SnapshotChange>& changes) {
 }  // namespace
 
 Task<Result<std::vector<SnapshotChange>>> DiffSnapshots(ShardRouter& router, SnapshotId earlier,
-                                                        SnapshotId later, InodeId root) {
+                                                        SnapshotId later) {
   using Kind = SnapshotChange::Kind;
+  const InodeId root = GetProjectRoot(earlier.project);
   HIVEFS_CHECK(earlier.project == later.project && earlier.number <= later.number);
   ChangedLinks links;
   std::vector<Task<Status>> listings;

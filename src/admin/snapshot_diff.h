@@ -22,9 +22,8 @@ struct SnapshotChange {
 };
 
 // Returns the changes from `earlier` to `later` by path, with work in proportion to their number.
-// Paths start at `root`, which is the top directory of both.
+// Paths start at the root of the snapshots' project.
 Task<Result<std::vector<SnapshotChange>>> DiffSnapshots(ShardRouter& router, SnapshotId earlier,
-                                                        SnapshotId later,
-                                                        InodeId root = kRootInode);
+                                                        SnapshotId later);
 
 }  // namespace hivefs

@@ -1,5 +1,5 @@
-#include "admin/snapshot_diff_output.h"
 #include "admin/projects.h"
+#include "admin/snapshot_diff_output.h"
 #include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
@@ -124,7 +124,7 @@ Task<Status> RunSnapshotHold(ShardRouter& router, const SnapshotArguments& argum
 }
 
 Task<Status> RunSnapshotDiff(ShardRouter& router, const SnapshotArguments& arguments) {
-  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments.names));
+  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments));
   const SnapshotInfo &earlier = snapshots.front(), &later = snapshots.back();
   for (const SnapshotInfo& snapshot : snapshots) {
     if (snapshot.state != SnapshotState::kComplete)

@@ -97,3 +97,21 @@ def test_scratch_project_is_not_retained_and_schedules_are_separate(cluster, mou
     write_file(mounts[0] / "cache/file", b"kept")
     cluster.run_admin("snapshot", "create", "later")
     assert (mounts[1] / "cache/.snapshots/later/file").read_bytes() == b"kept"
+    assert "--scratch setting" in get_error(cluster, "snapshot", "diff", "pool", "later")
+
+
+def test_differences_have_only_the_projects_of_their_snapshots(cluster, mounts):
+    cluster.run_admin("project", "create", "cache", "cache", "--scratch")
+    cluster.run_admin("project", "create", "dragon", "dragon")
+    for name in ("first", "second"):
+        for directory in ("cache", "dragon", "."):
+            write_file(mounts[0] / directory / name, b"content")
+        cluster.run_admin("snapshot", "create", f"pool-{name}")
+        cluster.run_admin("snapshot", "create", name, "--project=dragon", "--project=cache")
+
+    def list_added_paths(*arguments):
+        changes = cluster.query_admin("snapshot", "diff", *arguments)["changes"]
+        return [change["path"] for change in changes if change["change"] != "modified"]
+
+    assert list_added_paths("pool-first", "pool-second") == ["/dragon/second", "/second"]
+    assert list_added_paths("first", "second", "--project=dragon") == ["/second"]

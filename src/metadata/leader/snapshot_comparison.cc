@@ -18,15 +18,21 @@ absl::btree_set<std::string> ListChangedKeys(ShardStore& store, const RowVersion
                                              size_t max_count) {
   static_assert(kEntryTag < kExtentTag && kInodeTag < kExtentTag);
   absl::btree_set<std::string> keys;
+  const SnapshotId later{request.snapshot.project, request.later_number};
   for (const auto& [id, snapshot] : versions.snapshots()) {
     if (id.number < request.snapshot.number || id.number >= request.later_number ||
-        snapshot.usage.version_count == 0) {
+        snapshot.usage.version_count == 0 ||
+        (id.project && !versions.CoversProject(later, id.project))) {
       continue;
     }
     const std::string prefix = MakeChangePrefix(id);
-    const auto add_key = [&](std::string_view index_key, std::string_view /*value*/) {
+    const auto add_key = [&](std::string_view index_key, std::string_view value) {
       const std::string_view key = index_key.substr(prefix.size());
       if (keys.size() == max_count && key >= *keys.rbegin()) return false;
+      const ProjectId project = DecodeChangeProject(value);
+      if (!versions.CoversProject(request.snapshot, project) ||
+          !versions.CoversProject(later, project))
+        return true;
       keys.emplace(key);
       if (keys.size() > max_count) keys.erase(std::prev(keys.end()));
       return true;
@@ -63,6 +69,21 @@ uint8_t ComputeInodeDifferences(const Inode& earlier, const Inode& later) {
 }
 
 }  // namespace
+
+Status CheckSameProjects(RowVersions& versions, SnapshotId earlier, SnapshotId later) {
+  for (const auto& [omitting, other] : {std::pair(earlier, later), std::pair(later, earlier)}) {
+    for (const ProjectId project : versions.ListOmittedProjects(omitting)) {
+      const std::optional<Inode> root = versions.FindInode(other, GetProjectRoot(project));
+      if (!root) continue;
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "only one of the snapshots has the files of the project at {:?}, because its "
+          "--scratch setting has changed between them",
+          root->name);
+    }
+  }
+  return {};
+}
 
 ListSnapshotChangesReply CompareSnapshots(ShardStore& store, RowVersions& versions,
                                           const ListSnapshotChangesRequest& request) {

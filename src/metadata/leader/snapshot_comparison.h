@@ -7,6 +7,10 @@
 
 namespace hivefs::metadata {
 
+// Fails if a project whose root is on this shard is in one of two retained snapshots, and omitted
+// from the other. No index lists its files as changes.
+Status CheckSameProjects(RowVersions& versions, SnapshotId earlier, SnapshotId later);
+
 ListSnapshotChangesReply CompareSnapshots(ShardStore& store, RowVersions& versions,
                                           const ListSnapshotChangesRequest& request);
 bool HasSnapshotLink(RowVersions& versions, SnapshotNumber number, const SnapshotLink& link);

@@ -90,6 +90,10 @@ Task<Result<ListSnapshotChangesReply>> SnapshotReadService::Handle(
     HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
     HIVEFS_CO_TRY(co_await CheckRetained({request.snapshot.project, request.later_number}));
   } while (!versions.IsRetained(request.snapshot));
+  if (request.cursor.empty()) {
+    const SnapshotId later{request.snapshot.project, request.later_number};
+    HIVEFS_CO_TRY(CheckSameProjects(versions, request.snapshot, later));
+  }
   co_return CompareSnapshots(context_.replica.GetStore(), versions, request);
 }
 

@@ -21,11 +21,6 @@ std::string MakeSnapshotKey(SnapshotId snapshot) {
   return MakeKey(kSnapshotTag, snapshot.project, snapshot.number);
 }
 
-// `value` is that of a row of kChangeTag.
-ProjectId DecodeChangeProject(std::string_view value) {
-  return value.empty() ? kRootProject : *Decode<ProjectId>(value);
-}
-
 // The projects whose snapshots can cover `project`.
 absl::InlinedVector<ProjectId, 2> ListCoveringProjects(ProjectId project) {
   if (project == kRootProject) return {kRootProject};
@@ -49,6 +44,10 @@ SnapshotNumber GetVersionNumber(std::string_view version_key) {
 
 std::string MakeChangePrefix(SnapshotId snapshot) {
   return MakeKey(kChangeTag, snapshot.project, snapshot.number);
+}
+
+ProjectId DecodeChangeProject(std::string_view value) {
+  return value.empty() ? kRootProject : *Decode<ProjectId>(value);
 }
 
 ExtentPage DecodeExtentRuns(std::string_view key, std::string_view value) {
@@ -115,12 +114,16 @@ void RowVersions::OmitProjects(SnapshotNumber number, std::vector<ProjectId> pro
   omitted_projects_[number] = std::move(projects);
 }
 
+std::span<const ProjectId> RowVersions::ListOmittedProjects(SnapshotId snapshot) const {
+  const auto omitted = omitted_projects_.find(snapshot.number);
+  if (omitted == omitted_projects_.end()) return {};
+  return omitted->second;
+}
+
 bool RowVersions::CoversProject(SnapshotId snapshot, ProjectId project) const {
   if (snapshot.project != kRootProject || project == kRootProject)
     return snapshot.project == project;
-  const auto omitted = omitted_projects_.find(snapshot.number);
-  return omitted == omitted_projects_.end() ||
-         !std::ranges::binary_search(omitted->second, project);
+  return !std::ranges::binary_search(ListOmittedProjects(snapshot), project);
 }
 
 void RowVersions::BeginDeletion(SnapshotId snapshot) {

@@ -16,6 +16,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 
 #include "metadata/state/schema.h"
 #include "protocol/snapshot_cut.h"
@@ -52,6 +53,8 @@ constexpr bool IsVersionedKey(std::string_view key) {
 std::string_view GetVersionedKey(std::string_view version_key);
 SnapshotNumber GetVersionNumber(std::string_view version_key);
 std::string MakeChangePrefix(SnapshotId snapshot);
+// Returns the project of a changed row, given the value of its key of kChangeTag.
+ProjectId DecodeChangeProject(std::string_view value);
 // Returns the extents in `value`, which is that of the versioned row `key`, or empty if absent.
 ExtentPage DecodeExtentRuns(std::string_view key, std::string_view value);
 
@@ -76,6 +79,7 @@ class RowVersions {
   void AddSnapshot(SnapshotId snapshot, uint64_t cut_version);
   // Follows the AddSnapshot of a snapshot of the pool. `projects` is sorted.
   void OmitProjects(SnapshotNumber number, std::vector<ProjectId> projects);
+  std::span<const ProjectId> ListOmittedProjects(SnapshotId snapshot) const;
   bool CoversProject(SnapshotId snapshot, ProjectId project) const;
   void BeginDeletion(SnapshotId snapshot);
   // Does a bounded part of a deletion. Returns true once `snapshot` is gone.

@@ -183,10 +183,20 @@ class SnapshotWorkload final : public Workload {
     for (const Snapshot& snapshot : snapshots_) {
       if (!snapshot.is_removed && snapshot.tree) known.push_back(&snapshot);
     }
+    if (known.empty()) co_return;
+    std::erase_if(known, [project = known.back()->info.id.project](const Snapshot* snapshot) {
+      return snapshot->info.id.project != project;
+    });
     if (known.size() < 2) co_return;
     const Snapshot &earlier = *known.front(), &later = *known.back();
-    const auto changes =
+    auto changes =
         co_await DiffSnapshots(context_.cluster().router(), earlier.info.id, later.info.id);
+    if (changes.ok() && later.info.id.project) {
+      for (SnapshotChange& change : *changes) {
+        if (!change.path.empty()) change.path.insert(0, directory_);
+        change.old_path.insert(0, directory_);
+      }
+    }
     const Status status = changes.ok() ? CheckSnapshotChanges(*earlier.tree, *later.tree, *changes)
                                        : changes.status();
     if (!status.ok())
