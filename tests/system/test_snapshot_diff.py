@@ -13,7 +13,7 @@ import pytest
 from harness.commands import HIVEFS, run_command
 from harness.files import MIB, generate_bytes, write_file
 
-INODE_MASK = (1 << 55) - 1
+INODE_MASK = (1 << 54) - 1
 
 
 def walk_snapshot(root):
