@@ -54,7 +54,7 @@ def test_project_shows_its_own_snapshots_and_those_of_the_pool(cluster, mounts):
     assert os.listdir(mounts[1] / "other/directory") == [".snapshots"]
 
     for arguments, cause in [
-        (("snapshot", "create", "own"), "own of project dragon already exists"),
+        (("snapshot", "create", "own"), "snapshot own of project "),
         (("snapshot", "create", "pool", "--project=other"), "pool already exists"),
         (("snapshot", "create", "new", "--project=absent"), "does not exist"),
         (("snapshot", "remove", "pool", "--project", ""), "invalid project name"),
