@@ -58,6 +58,7 @@ ChunkPusher::ChunkPusher(Environment& environment, ShardRouter& router, Journal&
       max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
       in_flight_bytes_(max_in_flight_bytes),
+      stored_bytes_(kUploadRateWindow),
       uploaded_bytes_(kUploadRateWindow) {}
 
 void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
@@ -162,9 +163,13 @@ uint32_t ChunkPusher::SelectMaxDelay(const PendingChunkList& chunks) const {
     min_file_offset = std::min(min_file_offset, chunk->file_offset);
   }
   if (byte_count < kMinDelayedBatchBytes || GetTime() < waiter_time_ + kWaiterRetention) return 0;
-  // The delayed bytes of a fast writer must leave most of the upload window to the others.
-  const uint64_t window_ms = max_in_flight_bytes_ * (kUploadRateWindow / 1ms) /
-                             std::max<uint64_t>(uploaded_bytes_.GetSum(GetTime()), 1);
+  // A file's records commit in order, so a delayed upload also holds up the duplicates behind it.
+  // These bytes of a fast writer must leave most of the upload window to the others. The nodes save
+  // work only for uploaded bytes, so the limit falls with their share.
+  const uint64_t stored_bytes = stored_bytes_.GetSum(GetTime()) + 1;
+  const uint64_t uploaded_bytes = uploaded_bytes_.GetSum(GetTime()) + 1;
+  const uint64_t window_ms = max_in_flight_bytes_ * (kUploadRateWindow / 1ms) / stored_bytes *
+                             uploaded_bytes / stored_bytes;
   return std::min({byte_count / kBatchBytesPerDelayMs, min_file_offset / kFileBytesPerDelayMs,
                    window_ms / 2, kMaxBatchDelayMs});
 }
@@ -186,6 +191,7 @@ Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks, Permits& 
                                            stored_bytes >= kPermitBytes && permits.size() > 1;
                                            stored_bytes -= kPermitBytes)
                                         permits.pop_front();
+                                      stored_bytes_.AddTerm(size, GetTime());
                                       if (!was_uploaded) return;
                                       uploaded_bytes_.AddTerm(size, GetTime());
                                       on_uploaded_(size);

@@ -63,6 +63,7 @@ class ChunkPusher {
   const uint64_t max_batch_bytes_;
   const std::function<void(uint64_t)> on_uploaded_;
   Semaphore in_flight_bytes_;
+  DecayingSum stored_bytes_;  // Uploaded or duplicate.
   DecayingSum uploaded_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   PendingChunkList deferred_chunks_;
