@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "async/wait.h"
 #include "fuse/mount/orphaned_connection.h"
 #include "io/linux_event_loop.h"
 
@@ -86,13 +87,21 @@ Future<bool> LinuxFuseDevice::HasRunnableNotification() {
 void LinuxFuseDevice::RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) {
   const TimePoint now = GetTime();
   const TimePoint deadline = polling_.RecordRequest(now, size);
+  delayed_polling_.CancelAll();
   LinuxEventLoop::GetCurrent().PollUntil(deadline);
   relay_.RecordRequest(request_id, thread_id,
                        deadline > now && thread_id != 0 && size <= ReplyRelay::kMaxMessageBytes);
 }
 
 void LinuxFuseDevice::RecordReply() {
-  LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
+  const TimePoint now = GetTime();
+  const PollingPolicy::Interval interval = polling_.RecordReply(now);
+  LinuxEventLoop::GetCurrent().PollUntil(interval.start > now ? now : interval.end);
+  if (interval.start == now) return;
+  delayed_polling_.Spawn([interval]() -> Task<> {
+    co_await SleepUntil(interval.start);
+    LinuxEventLoop::GetCurrent().PollUntil(interval.end);
+  });
 }
 
 }  // namespace hivefs

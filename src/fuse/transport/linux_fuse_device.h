@@ -46,6 +46,7 @@ class LinuxFuseDevice final : public FuseDevice {
   FileDescriptor clone_;                      // For the threads that can block in the kernel.
   std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
   PollingPolicy polling_;
+  TaskScope delayed_polling_;
   ReplyRelay relay_;
   IsolatedThreadPool access_threads_{"fuse-access", 16};  // Detach ends its jobs.
   LinuxNodeAccess node_access_{access_threads_};

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kNextRequestWait = 150us;
 // The caller of a cached write first copies its next MiB into new pages.
 constexpr Duration kNextWriteWait = 900us;
+// The loop sleeps for the rest of that time. This covers its wakeup and the read of the request.
+constexpr Duration kWriteWakeupLead = 250us;
+constexpr Duration kMaxWriteGapRise = 20us;
 constexpr size_t kMinLargeWriteBytes = 256 * kKiB;
 // From a request on. It covers a journal sync, a read from the hive, or a computation of the
 // caller.
@@ -21,15 +24,19 @@ constexpr int kMaxCredit = 4;
 }  // namespace
 
 TimePoint PollingPolicy::RecordRequest(TimePoint now, size_t size) {
-  const bool is_prompt = now < last_reply_time_ + next_request_wait_;
-  next_request_wait_ = size >= kMinLargeWriteBytes ? kNextWriteWait : kNextRequestWait;
+  const Duration gap = now - last_reply_time_;
+  const bool is_prompt = gap < (is_large_write_ ? kNextWriteWait : kNextRequestWait);
+  is_large_write_ = size >= kMinLargeWriteBytes;
+  if (is_large_write_) min_write_gap_ = std::min(gap, min_write_gap_ + kMaxWriteGapRise);
   credit_ = std::clamp(credit_ + (is_prompt ? 2 : -1), 0, kMaxCredit);
   return IsPollingUseful(now) ? now + kLongWait : now;
 }
 
-TimePoint PollingPolicy::RecordReply(TimePoint now) {
+PollingPolicy::Interval PollingPolicy::RecordReply(TimePoint now) {
   last_reply_time_ = now;
-  return IsPollingUseful(now) ? now + next_request_wait_ : now;
+  if (!IsPollingUseful(now)) return {now, now};
+  if (!is_large_write_) return {now, now + kNextRequestWait};
+  return {std::max(now, now + min_write_gap_ - kWriteWakeupLead), now + kNextWriteWait};
 }
 
 bool PollingPolicy::IsPollingUseful(TimePoint now) {

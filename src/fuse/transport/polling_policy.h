@@ -11,19 +11,25 @@ namespace hivefs {
 // But polling on a busy machine delays that program (journal/075-fuse-polling.md).
 class PollingPolicy {
  public:
+  struct Interval {
+    TimePoint start;
+    TimePoint end;
+  };
+
   explicit PollingPolicy(std::function<bool()> has_idle_processors)
       : has_idle_processors_(std::move(has_idle_processors)) {}
 
-  // Each returns the time until which to poll. `size` is that of the message.
+  // Returns the time until which to poll. `size` is that of the message.
   TimePoint RecordRequest(TimePoint now, size_t size);
-  TimePoint RecordReply(TimePoint now);
+  Interval RecordReply(TimePoint now);
 
  private:
   bool IsPollingUseful(TimePoint now);
 
   std::function<bool()> has_idle_processors_;
   TimePoint last_reply_time_;
-  Duration next_request_wait_{};
+  bool is_large_write_ = false;  // Of the last request.
+  Duration min_write_gap_{};     // From a reply to the end of a recent large write's read.
   int credit_ = 0;  // Rises with each request that polling has found, or would have found.
   bool is_machine_idle_ = false;
   TimePoint next_load_check_time_;

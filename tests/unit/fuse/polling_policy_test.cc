@@ -11,7 +11,7 @@ bool IsPollingAfterRequests(PollingPolicy& policy, TimePoint& now, Duration gap,
   for (int count = 0; count < 1000; ++count) {
     now += gap;
     policy.RecordRequest(now, size);
-    is_polling = policy.RecordReply(now) > now;
+    is_polling = policy.RecordReply(now).end > now;
   }
   return is_polling;
 }
@@ -33,6 +33,19 @@ TEST(PollingPolicyTest, PollsWhileALargeWriterFillsItsNextPages) {
   EXPECT_FALSE(IsPollingAfterRequests(policy, now, 500us));
   EXPECT_TRUE(IsPollingAfterRequests(policy, now, 500us, kMiB));
   EXPECT_FALSE(IsPollingAfterRequests(policy, now, 2ms, kMiB));
+}
+
+TEST(PollingPolicyTest, SleepsUntilShortlyBeforeTheNextCachedWrite) {
+  PollingPolicy policy([] { return true; });
+  TimePoint now(1s);
+  ASSERT_TRUE(IsPollingAfterRequests(policy, now, 600us, kMiB));
+  EXPECT_EQ(policy.RecordReply(now).start - now, 350us);
+  // One late write moves the start only a little.
+  policy.RecordRequest(now += 5ms, kMiB);
+  EXPECT_EQ(policy.RecordReply(now).start - now, 370us);
+  // A direct writer copies nothing, so its next write follows at once.
+  policy.RecordRequest(now += 200us, kMiB);
+  EXPECT_EQ(policy.RecordReply(now).start, now);
 }
 
 }  // namespace
