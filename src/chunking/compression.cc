@@ -24,6 +24,9 @@ bool IsSampleUniform(std::string_view bytes) {
   constexpr size_t kRunLength = 16;
   constexpr uint32_t kMaxUniformPairCount = 620;
   if (bytes.size() < kRunCount * kRunLength) return false;
+  // The bytes are in no cache, and the loop below would overlap only a few of its misses.
+  for (size_t run = 0; run < kRunCount; ++run)
+    __builtin_prefetch(&bytes[run * (bytes.size() / kRunCount)]);
   std::array<uint16_t, 256> histogram{};
   uint32_t pair_count = 0;
   for (size_t run = 0; run < kRunCount; ++run) {

@@ -120,7 +120,8 @@ Buffer FuseMessageReader::TakeWriteData(size_t size) {
   }
   small_write_count_ = 0;
   warm_bytes_ = 0;
-  write_data_ = MutableBuffer((size + kPageSize - 1) / kPageSize * kPageSize);
+  // The kernel copies each page in two parts unless the buffer is aligned.
+  write_data_ = MutableBuffer((size + kPageSize - 1) / kPageSize * kPageSize, kPageSize);
   return data;
 }
 
