@@ -171,7 +171,7 @@ def run_scenario(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
         report = arguments.run_machine(machine)
         if arguments.index == 0:
             report["election_count"] = machine.count_elections() - election_count
-            print(json.dumps(report | cluster.check_consistency()))
+            print(json.dumps(report if arguments.no_fsck else report | cluster.check_consistency()))
     finally:
         names = [f"host-{mount.name}" for mount in cluster.list_mounts()]
         cluster.run_cluster_command("stop", *names)
@@ -196,6 +196,7 @@ def main() -> None:
     common.add_argument("--index", type=int, required=True, help="of this machine, from 0")
     common.add_argument("--machines", type=int, required=True)
     common.add_argument("--mounts", type=int, default=4, help="on each machine")
+    common.add_argument("--no-fsck", action="store_true", help="skip the final GC and fsck")
     common.set_defaults(run_command=run_scenario)
 
     write = commands.add_parser("write", parents=[common], help="write for a fixed time")
