@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/key.h"
+#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -154,6 +155,8 @@ void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCom
       // Only a snapshot leaves locations and repairs of chunks that are not indexed.
       if (is_new[index] && is_holder && !shard_.copies.NeedsReconciliation()) {
         shard_.copies.EnqueueNewRepair(hash);
+        if (shard_.GetShardInfo().nodes.size() > kReplaceableBaseVoterCount)
+          shard_.node.bypass_time = GetTime();
       } else if (shard_.copies.NeedsRepair(hash)) {
         shard_.copies.ResetVerdicts();  // The replicas that got the attachment have a copy now.
       } else if (!shard_.copies.FindLocation(hash)) {

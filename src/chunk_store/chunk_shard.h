@@ -27,7 +27,10 @@ class ChunkShard final : public StateMachine {
                                  BufferList attachment) override;
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
   void StartLeading() override;
-  void StopLeading() override { leader_scope_.CancelAll(); }
+  void StopLeading() override {
+    leader_scope_.CancelAll();
+    uploads_.StopLeading();
+  }
   Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
     return ChunkIndex::NormalizeRow(key, value);
   }

@@ -117,6 +117,8 @@ class ChunkStoreImpl final : public ChunkStore {
 
   ContainerTable& GetContainerTable() override { return node_.containers; }
 
+  void SetUploadProbeRound(uint64_t round) override { node_.upload_credits.SetProbeRound(round); }
+
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
@@ -129,7 +131,8 @@ class ChunkStoreImpl final : public ChunkStore {
         .counters = node_.GetCounters(),
         .is_first_disk_full = space.first_disk_level == FirstDiskLevel::kFull,
         .unwritable_directories = node_.containers.ListUnwritableDirectories(),
-        .is_first_disk_low = space.first_disk_level == FirstDiskLevel::kReserveOnly};
+        .is_first_disk_low = space.first_disk_level == FirstDiskLevel::kReserveOnly,
+        .upload_wait_ms = node_.upload_credits.GetMeanWait() / 1ms};
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
       statistics.stored_bytes += shard->stored_bytes;
@@ -145,6 +148,12 @@ class ChunkStoreImpl final : public ChunkStore {
         ShardId{},
         [this](const Identity& /*caller*/, GetChunkSpaceRequest) -> Task<Result<ChunkSpace>> {
           co_return MeasureSpace();
+        }));
+    handlers_.push_back(endpoint.Serve<ExpediteReplayRequest>(
+        ShardId{},
+        [this](const Identity& caller, ExpediteReplayRequest) -> Task<Result<EmptyReply>> {
+          node_.upload_credits.ExpediteHost(caller.name, kExpeditedReplayDuration);
+          co_return EmptyReply{};
         }));
     handlers_.push_back(endpoint.Serve<GetChunkNodeStatisticsRequest>(
         ShardId{},

@@ -60,6 +60,8 @@ class ChunkStore {
   virtual void AddDisk(std::string directory, DiskSpace space) = 0;
   virtual ContainerTable& GetContainerTable() = 0;
 
+  // See SyncNodeRequest::upload_probe_round.
+  virtual void SetUploadProbeRound(uint64_t round) = 0;
   virtual Task<ChunkNodeStatistics> GetStatistics() = 0;
 };
 

@@ -72,6 +72,8 @@ class ChunkNodeContext {
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
   // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.
   std::atomic<uint64_t> slow_repair_batch_bytes = 0;
+  // When this node last applied an entry whose bytes an extra voter had received in its place.
+  std::atomic<TimePoint> bypass_time = TimePoint::min();
 
  private:
   Mutex counters_mutex_;

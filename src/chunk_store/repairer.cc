@@ -13,6 +13,8 @@ constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
 constexpr uint64_t kMinRepairBatchBytes = 128 * kKiB;
 constexpr Duration kSlowRepairBatchDuration = 200ms;
 constexpr int kRepairPauseFactor = 7;
+constexpr int kBypassedPauseFactor = 3;
+constexpr Duration kBypassRetention = 1s;
 constexpr Duration kMaxRepairPause = 3s;
 // Stands for the CPU time of a chunk besides its bytes, so that a batch holds the loop only
 // briefly.
@@ -33,11 +35,18 @@ bool IsMarkedSlow(const ChunkNodeContext& node) {
   return node.router.GetShardMap()->HasNodeFlag(node.options.node, &NodeInfo::is_slow);
 }
 
+// Leaders have just given its bytes to other nodes, because it was late. Repairs at full rate would
+// keep it late, and each chunk costs the pool more through a repair than through the log.
+bool IsBypassed(const ChunkNodeContext& node) {
+  return GetTime() < node.bypass_time.load() + kBypassRetention;
+}
+
 // A slower node can take this node's mark. So any mark counts until the link carries full batches.
 bool NeedsShortBatches(const ChunkNodeContext& node) {
   const auto map = node.router.GetShardMap();
-  return IsMarkedSlow(node) || (node.slow_repair_batch_bytes < kRepairBatchBytes &&
-                                std::ranges::any_of(map->nodes, &NodeInfo::is_slow));
+  return IsMarkedSlow(node) || IsBypassed(node) ||
+         (node.slow_repair_batch_bytes < kRepairBatchBytes &&
+          std::ranges::any_of(map->nodes, &NodeInfo::is_slow));
 }
 
 // Leaves `round_trip_time` unchanged if no other replica answers.
@@ -246,6 +255,9 @@ Task<> ChunkRepairer::DrainRepairQueue() {
       if (is_slow && !IsMarkedSlow(node) && urgent_pass_count_ == 0 &&
           node.slow_repair_batch_bytes == kMinRepairBatchBytes) {
         co_await SleepFor(std::min(kRepairPauseFactor * (GetTime() - start_time), kMaxRepairPause));
+      } else if (IsBypassed(node) && !IsMarkedSlow(node) && urgent_pass_count_ == 0) {
+        co_await SleepFor(
+            std::min(kBypassedPauseFactor * (GetTime() - start_time), kMaxRepairPause));
       }
     }
   };

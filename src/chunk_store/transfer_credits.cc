@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/decaying_sum.h"
 #include "base/mutex.h"
 #include "chunk_store/upload_window.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr int64_t kOverdueBytesPerFairByte = 3;
 constexpr Duration kSharedUseRetention = 1s;
+constexpr Duration kWaitWindow = 1s;
+constexpr int64_t kGrantWeight = 1024;  // A DecayingSum is rounded down at each term.
 
 }  // namespace
 
@@ -23,11 +26,26 @@ struct TransferCredits::State {
   using FairOrder = std::tuple<uint64_t, uint64_t, uint64_t>;
 
   struct Waiter {
+    std::string host_name;
     uint64_t byte_count = 0;
     uint64_t memory_bytes = 0;
+    TimePoint request_time;
     TimePoint due_time;
+    ShardId shard;
     Promise<Result<TransferCredit>> promise;
   };
+
+  struct Period {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
+  Waiter TakeWaiter(std::map<FairOrder, Waiter>::iterator position)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    due_times.erase({position->second.due_time, position->first});
+    waiting_memory_bytes -= position->second.memory_bytes;
+    return std::move(waiters.extract(position).mapped());
+  }
 
   Mutex mutex;
   uint64_t capacity_bytes ABSL_GUARDED_BY(mutex) = 0;
@@ -43,8 +61,12 @@ struct TransferCredits::State {
   // A credit may be returned on a thread that has no clock.
   TimePoint last_request_time ABSL_GUARDED_BY(mutex);
   int64_t overdue_allowance_bytes ABSL_GUARDED_BY(mutex) = 0;
+  // The waits and the number of recently granted requests.
+  DecayingSum recent_wait_ns ABSL_GUARDED_BY(mutex){kWaitWindow};
+  DecayingSum recent_grants ABSL_GUARDED_BY(mutex){kWaitWindow};
   uint64_t virtual_time ABSL_GUARDED_BY(mutex) = 0;
   absl::flat_hash_map<std::string, uint64_t> host_finish_times ABSL_GUARDED_BY(mutex);
+  std::map<std::string, Period> expedited_hosts ABSL_GUARDED_BY(mutex);
   std::map<FairOrder, Waiter> waiters ABSL_GUARDED_BY(mutex);
   // One for each waiter.
   std::set<std::pair<TimePoint, FairOrder>> due_times ABSL_GUARDED_BY(mutex);
@@ -64,16 +86,20 @@ TransferCredits::~TransferCredits() {
 
 Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_name,
                                                         uint64_t byte_count, uint64_t memory_bytes,
-                                                        TimePoint due_time) {
-  const State::Waiter waiter{
-      .byte_count = byte_count, .memory_bytes = memory_bytes, .due_time = due_time};
+                                                        TimePoint due_time, ShardId shard) {
+  const TimePoint now = GetTime();
+  State::Waiter waiter{.host_name = host_name,
+                       .byte_count = byte_count,
+                       .memory_bytes = memory_bytes,
+                       .request_time = now,
+                       .due_time = due_time,
+                       .shard = shard};
   {
     const MutexLock lock(state_->mutex);
     if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
       return MakeReadyFuture<Result<TransferCredit>>(MakeError(
           ErrorCode::kUnavailable, "{} requests are waiting for credits", state_->waiters.size()));
     }
-    const TimePoint now = GetTime();
     const bool is_recent =
         state_->request_count > 0 && now < state_->last_request_time + kSharedUseRetention;
     state_->last_request_time = now;
@@ -85,12 +111,59 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
     const uint64_t start_time = std::max(finish_time, state_->virtual_time);
     finish_time = start_time + byte_count;
     const State::FairOrder order(start_time, byte_count, ++state_->request_count);
+    const auto expedited = state_->expedited_hosts.find(host_name);
+    if (expedited != state_->expedited_hosts.end() && now < expedited->second.end_time)
+      waiter.due_time = std::min(due_time, expedited->second.start_time);
     state_->waiters.emplace(order, waiter);
-    state_->due_times.emplace(due_time, order);
+    state_->due_times.emplace(waiter.due_time, order);
     state_->waiting_memory_bytes += memory_bytes;
   }
   GrantCredits(state_, 0);
   return waiter.promise.GetFuture();
+}
+
+void TransferCredits::FailWaiters(ShardId shard, const Status& error) {
+  std::vector<State::Waiter> failed;
+  {
+    const MutexLock lock(state_->mutex);
+    for (auto next = state_->waiters.begin(); next != state_->waiters.end();) {
+      const auto position = next++;
+      if (position->second.shard == shard) failed.push_back(state_->TakeWaiter(position));
+    }
+  }
+  for (const State::Waiter& waiter : failed) waiter.promise.SetValue(error);
+  GrantCredits(state_, 0);
+}
+
+// The hosts that were expedited first come first, so that their replays end one after another.
+void TransferCredits::ExpediteHost(const std::string& host_name, Duration duration) {
+  const MutexLock lock(state_->mutex);
+  const TimePoint now = GetTime();
+  std::erase_if(state_->expedited_hosts,
+                [now](const auto& host) { return host.second.end_time <= now; });
+  const auto [host, is_new] = state_->expedited_hosts.try_emplace(host_name, now);
+  host->second.end_time = now + duration;
+  if (!is_new) return;
+  for (auto& [order, waiter] : state_->waiters) {
+    if (waiter.due_time <= now || waiter.host_name != host_name) continue;
+    state_->due_times.erase({std::exchange(waiter.due_time, now), order});
+    state_->due_times.emplace(now, order);
+  }
+}
+
+Duration TransferCredits::GetMeanWait() const {
+  const MutexLock lock(state_->mutex);
+  const TimePoint now = GetTime();
+  Duration sum{};
+  for (const auto& [order, waiter] : state_->waiters) sum += now - waiter.request_time;
+  return (sum + Duration(state_->recent_wait_ns.GetSum(now))) * kGrantWeight /
+         static_cast<int64_t>(((state_->waiters.size() + 1) * kGrantWeight) +
+                              state_->recent_grants.GetSum(now));
+}
+
+void TransferCredits::SetProbeRound(uint64_t round) {
+  const MutexLock lock(state_->mutex);
+  state_->window.SetProbeRound(round, GetTime());
 }
 
 TransferCredit TransferCredits::TryDefer(uint64_t byte_count) {
@@ -112,13 +185,13 @@ void TransferCredits::SetCapacity(uint64_t capacity_bytes) {
   state_->capacity_bytes = capacity_bytes;
 }
 
-void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency, Timestamp commit_time) {
+void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
   const MutexLock lock(state_->mutex);
   state_->last_request_time = GetTime();
   state_->window.RecordUpload(
       {.byte_count = byte_count,
        .latency = latency,
-       .commit_time = commit_time,
+       .commit_time = state_->last_request_time,
        .granted_bytes = state_->granted_bytes,
        .may_grow = !state_->waiters.empty() && state_->window.GetBytes() < state_->capacity_bytes});
 }
@@ -147,11 +220,11 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
                                          (kOverdueBytesPerFairByte * byte_count);
         state->virtual_time = std::get<0>(order);
       }
-      state->due_times.erase({waiter.due_time, order});
       state->granted_bytes += waiter.byte_count;
-      state->waiting_memory_bytes -= waiter.memory_bytes;
-      granted.push_back(std::move(waiter));
-      state->waiters.erase(next);
+      const TimePoint now = state->last_request_time;
+      state->recent_wait_ns.AddTerm(std::max(now - waiter.request_time, Duration()).count(), now);
+      state->recent_grants.AddTerm(kGrantWeight, now);
+      granted.push_back(state->TakeWaiter(next));
     }
     if (state->waiters.empty()) state->host_finish_times.clear();
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "async/future.h"
+#include "base/ids.h"
 #include "base/status.h"
 
 namespace hivefs {
@@ -23,16 +24,25 @@ class TransferCredits {
   ~TransferCredits();
 
   // The request occupies `memory_bytes` while it waits. Fails with kUnavailable if the waiting
-  // requests already occupy too much.
+  // requests already occupy too much. `shard` is for FailWaiters.
   Future<Result<TransferCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
-                                         uint64_t memory_bytes, TimePoint due_time = kNoDeadline);
+                                         uint64_t memory_bytes, TimePoint due_time = kNoDeadline,
+                                         ShardId shard = {});
+  // Ends the waiting requests of `shard` with `error`.
+  void FailWaiters(ShardId shard, const Status& error);
+  // Makes the host's requests overdue: those that wait, and those of the next `duration`.
+  void ExpediteHost(const std::string& host_name, Duration duration);
+  // Of the requests that wait, and of those that were granted in about the last second.
+  Duration GetMeanWait() const;
   // Permits granted bytes to wait for others, until the result is destroyed. Returns null if they
   // would idle over half of the window, or if no second host has asked for credits recently.
   TransferCredit TryDefer(uint64_t byte_count);
   void SetCapacity(uint64_t capacity_bytes);
   // Adapts the UploadWindow, the part of the capacity that is granted. `latency` runs from an
   // upload's arrival to its commit, so a slow host does not shrink the window.
-  void RecordUpload(uint64_t byte_count, Duration latency, Timestamp commit_time);
+  void RecordUpload(uint64_t byte_count, Duration latency);
+  // See UploadWindow::SetProbeRound.
+  void SetProbeRound(uint64_t round);
 
  private:
   struct State;

@@ -35,6 +35,12 @@ void UploadClaims::ReleaseAfterTimeout(const std::shared_ptr<UploadClaim>& claim
   if (scope_.size() == 0) scope_.Spawn(ExpireClaims());
 }
 
+void UploadClaims::ReleaseAnnouncedClaims() {
+  for (const auto& [deadline, weak_claim] : deadlines_) {
+    if (const auto claim = weak_claim.lock()) Release(*claim);
+  }
+}
+
 Task<> UploadClaims::WaitForRelease(const std::vector<ChunkHash>& hashes, uint64_t own_id) const {
   const TimePoint deadline = GetTime() + kClaimTimeout;
   for (const ChunkHash& hash : hashes) {

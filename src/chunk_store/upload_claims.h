@@ -31,6 +31,8 @@ class UploadClaims {
   // Idempotent.
   void Release(UploadClaim& claim);
   void ReleaseAfterTimeout(const std::shared_ptr<UploadClaim>& claim);
+  // Releases now what ReleaseAfterTimeout would release later.
+  void ReleaseAnnouncedClaims();
   // Waits until the hashes have no claim other than `own_id`, at most for one claim timeout.
   Task<> WaitForRelease(const std::vector<ChunkHash>& hashes, uint64_t own_id) const;
 

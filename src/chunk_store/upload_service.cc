@@ -200,8 +200,8 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   // In a replay storm all data is old, and would leave little to the other hosts.
   const TimePoint due_time =
       request.is_replay ? kNoDeadline : GetTime() + kOverdueAge - (request.age_ms * 1ms);
-  TransferCredit credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
-      caller.name, credit_bytes, memory_bytes, due_time));
+  TransferCredit credit =
+      HIVEFS_CO_TRY(co_await AcquireCredit(caller, credit_bytes, memory_bytes, due_time));
   skip_claimed_chunks();
   std::vector<ChunkHash> hashes;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -217,6 +217,24 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   claim->credit = std::move(credit);
   claims_.ReleaseAfterTimeout(claim);
   co_return Status();
+}
+
+Task<Result<TransferCredit>> ChunkUploadService::AcquireCredit(const Identity& caller,
+                                                               uint64_t byte_count,
+                                                               uint64_t memory_bytes,
+                                                               TimePoint due_time) {
+  HIVEFS_CO_TRY(shard_.replica.CheckLeader());
+  Result<TransferCredit> credit = co_await shard_.node.upload_credits.Acquire(
+      caller.name, byte_count, memory_bytes, due_time, shard_.id);
+  HIVEFS_CO_TRY(shard_.replica.CheckLeader());
+  co_return credit;
+}
+
+// The uploads go to the next leader, so their credits would be idle until the claims expire.
+void ChunkUploadService::StopLeading() {
+  shard_.node.upload_credits.FailWaiters(shard_.id,
+                                         {ErrorCode::kNotLeader, "the leadership has ended"});
+  claims_.ReleaseAnnouncedClaims();
 }
 
 Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& caller,
@@ -246,8 +264,8 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
     claims_.Release(*announced);
   }
   if (!claim->credit) {
-    claim->credit = HIVEFS_CO_TRY(
-        co_await shard_.node.upload_credits.Acquire(caller.name, stored_size, stored_size));
+    claim->credit =
+        HIVEFS_CO_TRY(co_await AcquireCredit(caller, stored_size, stored_size, kNoDeadline));
   }
 
   const TimePoint start_time = GetTime();
@@ -268,8 +286,7 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
                     : GetNextNodeTick(shard_.node.options.node, std::bit_floor(delay_ms) * 1ms);
   const Duration deferral =
       HIVEFS_CO_TRY(co_await StoreRecords(caller, std::move(records), due_time));
-  shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time - deferral,
-                                          shard_.node.environment.GetWallTime());
+  shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time - deferral);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 

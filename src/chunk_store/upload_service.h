@@ -19,6 +19,7 @@ class ChunkUploadService {
 
   Task<Result<OfferReply>> HandleOffer(const Identity& caller, OfferRequest request);
   Task<Result<UploadReply>> HandleUpload(const Identity& caller, UploadRequest request);
+  void StopLeading();
 
  private:
   // Answers from the applied state. It never answers kInFlight.
@@ -32,6 +33,9 @@ class ChunkUploadService {
                              std::vector<OfferAnswer>& answers);
   Task<Status> ClaimMissingChunks(const Identity& caller, const OfferRequest& request,
                                   std::vector<OfferAnswer>& answers);
+  // Fails with kNotLeader as soon as the leadership ends.
+  Task<Result<TransferCredit>> AcquireCredit(const Identity& caller, uint64_t byte_count,
+                                             uint64_t memory_bytes, TimePoint due_time);
 
   // Returns for how long the records waited for others, which ends at `due_time` at the latest.
   Task<Result<Duration>> StoreRecords(const Identity& caller, std::vector<ContainerRecord> records,

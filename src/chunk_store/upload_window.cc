@@ -6,19 +6,18 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kProbePeriod = 4s;
 constexpr size_t kMaxProbeSampleCount = 128;
 // It bounds the queue that one misleading probe can cause.
 constexpr Duration kMaxTargetLatency = 500ms;
 
 }  // namespace
 
+void UploadWindow::SetProbeRound(uint64_t round, TimePoint now) {
+  if (std::exchange(probe_round_, round) != round) probe_ = {.drained_time = now + target_latency_};
+}
+
 void UploadWindow::RecordUpload(const Sample& sample) {
-  const Duration now = (sample.commit_time.seconds * 1s) + Duration(sample.commit_time.nanoseconds);
-  const int64_t period_index = now / kProbePeriod;
-  if (std::exchange(period_index_, period_index) != period_index)
-    probe_ = {.drained_time = now + target_latency_};
-  if (probe_) return RecordProbeSample(sample, now);
+  if (probe_) return RecordProbeSample(sample);
   // The window is stable when half of the bytes meet the target.
   const uint64_t step_bytes = sample.byte_count / 2;
   if (sample.latency > target_latency_) {
@@ -28,7 +27,8 @@ void UploadWindow::RecordUpload(const Sample& sample) {
   }
 }
 
-void UploadWindow::RecordProbeSample(const Sample& sample, Duration now) {
+void UploadWindow::RecordProbeSample(const Sample& sample) {
+  const TimePoint now = sample.commit_time;
   if (sample.granted_bytes > min_bytes_) probe_->drained_time = std::max(probe_->drained_time, now);
   if (now - sample.latency < probe_->drained_time) return;
   probe_->latencies.push_back(sample.latency);

@@ -13,14 +13,14 @@ namespace hivefs {
 //
 // The window shrinks while uploads exceed a target latency. Distant followers or slow syncs can
 // exceed any fixed target with no queue at all. So the window periodically returns to its minimum,
-// and the target follows the latency that remains. All nodes do that at the same wall-clock time,
-// because they share their followers: each would otherwise measure the others' queues.
+// and the target follows the latency that remains. The control leader has all nodes do that at
+// once, because they share their followers: each would otherwise measure the others' queues.
 class UploadWindow {
  public:
   struct Sample {
     uint64_t byte_count = 0;
     Duration latency{};
-    Timestamp commit_time;
+    TimePoint commit_time;
     uint64_t granted_bytes = 0;
     bool may_grow = false;  // Requests wait for credits, and the capacity has room.
   };
@@ -29,22 +29,24 @@ class UploadWindow {
 
   uint64_t GetBytes() const { return probe_ ? min_bytes_ : window_bytes_; }
   void RecordUpload(const Sample& sample);
+  // A change of `round` starts a measurement.
+  void SetProbeRound(uint64_t round, TimePoint now);
 
  private:
   static constexpr Duration kMinTargetLatency = 30ms;
 
   struct Probe {
-    Duration drained_time{};  // Since the Unix epoch. Uploads that arrive later meet no old queue.
+    TimePoint drained_time;  // Uploads that arrive later meet no old queue.
     std::vector<Duration> latencies;
     uint64_t byte_count = 0;
   };
 
-  void RecordProbeSample(const Sample& sample, Duration now);
+  void RecordProbeSample(const Sample& sample);
 
   uint64_t min_bytes_;
   uint64_t window_bytes_;
   Duration target_latency_ = kMinTargetLatency;
-  std::optional<int64_t> period_index_;
+  std::optional<uint64_t> probe_round_;
   std::optional<Probe> probe_;
 };
 

@@ -58,6 +58,11 @@ uint64_t NodeReport::CountLeaderships() const {
   return std::ranges::count(replicas, RaftRole::kLeader, &RaftReplicaStatus::role);
 }
 
+bool IsUnwritable(const NodeReports& reports, NodeId node) {
+  const auto report = reports.find(node);
+  return report != reports.end() && !report->second.chunks.unwritable_directories.empty();
+}
+
 const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard) {
   const NodeReport* leader_report = nullptr;
   uint64_t highest_term = 0;

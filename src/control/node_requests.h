@@ -49,6 +49,8 @@ struct NodeReport {
 // The reports of the nodes that answered.
 using NodeReports = std::map<NodeId, NodeReport>;
 
+// True if appends keep failing on all disks of `node`.
+bool IsUnwritable(const NodeReports& reports, NodeId node);
 // Returns the report of the node that leads `shard` in the highest term, or nullptr.
 const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
 // False if the node of `report` should hold all chunks of `shard`, and does not yet.
@@ -81,6 +83,8 @@ struct SyncNodeRequest {
   std::optional<ShardMap> map;  // Omitted if the node is known to have it.
   // A GC epoch has finished, which needs every shard. Only nodes of release 0.3.0 read it.
   Extension<bool> are_shards_founded;
+  // When it changes, all nodes measure the latency of their uploads together. See UploadWindow.
+  Extension<uint64_t> upload_probe_round;
 };
 
 struct MoveLeaderRequest {

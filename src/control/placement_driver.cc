@@ -7,7 +7,6 @@
 #include "io/credential_generation.h"
 #include "protocol/shard_map_validation.h"
 #include "protocol/shard_split.h"
-#include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -16,30 +15,10 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kPollIntervalDuringMoves = 200ms;
 constexpr Duration kPollTimeout = 5s;
-constexpr uint64_t kMaxNewLeaderLagEntries = 64;
+constexpr Duration kUploadProbePeriod = 4s;
 // In units of dead_node_timeout. Reads of a chunk that only a silent node has wait this long, so
 // that a reboot causes no error.
 constexpr int kLostTimeoutFactor = 10;
-
-// A leader that lacks chunks would make hosts upload duplicates.
-bool LacksChunks(const NodeReport& report, ShardId shard) {
-  const ChunkShardStatistics* statistics = report.FindChunkShard(shard);
-  return statistics != nullptr && statistics->repair_count > statistics->unrepairable_count;
-}
-
-bool IsUnwritable(const NodeReports& reports, NodeId node) {
-  const auto report = reports.find(node);
-  return report != reports.end() && !report->second.chunks.unwritable_directories.empty();
-}
-
-// Returns nullptr unless `node` could take over from `leader`.
-const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
-  const auto follower = std::ranges::find(leader.followers, node, &RaftFollowerStatus::node);
-  const bool is_current = follower != leader.followers.end() && follower->is_responsive &&
-                          !follower->is_excluded && !follower->is_receiving_snapshot &&
-                          follower->lag_entries <= kMaxNewLeaderLagEntries;
-  return is_current ? &*follower : nullptr;
-}
 
 // A node that has not applied the current map may be about to delete its earlier replica of a
 // shard, so that replica must not become a voter again.
@@ -223,8 +202,7 @@ Task<Status> PlacementDriver::RunRound() {
   const auto updated_map = router_.GetShardMap();
   // Hosts that have the map wait until a majority of the split shard's nodes has it too.
   if (updated_map->chunk_shards.size() != chunk_shard_count) SendMapToNodes(*updated_map);
-  MoveLeadersFromSlowNodes(*updated_map);
-  MoveLeadersToPreferredNodes(*updated_map);
+  MoveLeaders(*updated_map, leaders_.PlanRound(*updated_map, reports_, GetTime()));
   co_return Status();
 }
 
@@ -338,12 +316,13 @@ Task<> PlacementDriver::PublishSlowMarks() {
   });
   if (!map.ok()) co_return;
   SendMapToNodes(*map);
-  MoveLeadersFromSlowNodes(*map);
+  MoveLeaders(*map, PlanMovesFromSlowNodes(*map, reports_));
 }
 
 SyncNodeRequest PlacementDriver::MakeSyncRequest(uint64_t map_version) const {
   return {.map_version = map_version,
-          .are_shards_founded = state_.gc_progress().finished_epoch > 0};
+          .are_shards_founded = state_.gc_progress().finished_epoch > 0,
+          .upload_probe_round = GetTime().time_since_epoch() / kUploadProbePeriod};
 }
 
 void PlacementDriver::SendMapToNodes(const ShardMap& map) {
@@ -457,62 +436,11 @@ void PlacementDriver::FinishMoves(ShardMap& map) {
   });
 }
 
-void PlacementDriver::MoveLeadersFromSlowNodes(const ShardMap& map) {
-  std::map<NodeId, uint64_t> moved_counts;
-  for (const ShardInfo* shard : map.ListShards()) {
-    const NodeReport* leader_report = FindLeaderReport(reports_, shard->id);
-    if (leader_report == nullptr || !map.HasNodeFlag(leader_report->node, &NodeInfo::is_slow))
-      continue;
-    const RaftReplicaStatus& leader = *leader_report->FindReplica(shard->id);
-    // The votes of unwritable nodes wait behind any pending upload, so an election needs the
-    // others.
-    const size_t unwritable_count = std::ranges::count_if(
-        leader.voters, [this](NodeId node) { return IsUnwritable(reports_, node); });
-    if (2 * unwritable_count >= leader.voters.size()) continue;
-    std::vector<std::tuple<bool, uint64_t, NodeId>> costs;
-    for (const NodeId node : leader.voters) {
-      const auto report = reports_.find(node);
-      if (report == reports_.end() || map.HasNodeFlag(node, &NodeInfo::is_slow) ||
-          FindCurrentFollower(node, leader) == nullptr) {
-        continue;
-      }
-      const bool is_index_only = std::ranges::count(GetIndexOnlyVoters(map, shard->id), node) != 0;
-      costs.emplace_back(is_index_only || LacksChunks(report->second, shard->id),
-                         report->second.CountLeaderships() + moved_counts[node], node);
-    }
-    if (costs.empty()) continue;
-    const NodeId target = std::get<NodeId>(std::ranges::min(costs));
-    ++moved_counts[target];
-    MoveLeader(map, leader_report->node, {shard->id, target});
+void PlacementDriver::MoveLeaders(const ShardMap& map, const std::vector<LeaderMove>& moves) {
+  for (const LeaderMove& move : moves) {
+    if (const NodeInfo* node = map.FindNode(move.leader))
+      router_.GetEndpoint().Send(node->address, ShardId{}, move.request);
   }
-}
-
-void PlacementDriver::MoveLeadersToPreferredNodes(const ShardMap& map) {
-  const std::set<ShardId> previous_shards = std::exchange(transferable_shards_, {});
-  for (const ShardInfo* shard : map.ListShards()) {
-    const NodeReport* leader_report = FindLeaderReport(reports_, shard->id);
-    const auto preferred = reports_.find(shard->nodes.front());
-    if (leader_report == nullptr || preferred == reports_.end() || !shard->leaving_nodes.empty() ||
-        map.HasNodeFlag(preferred->first, &NodeInfo::is_slow) ||
-        LacksChunks(preferred->second, shard->id)) {
-      continue;
-    }
-    // A recovering node cannot reach some voter, so it might lose the election in every round.
-    const RaftFollowerStatus* follower =
-        FindCurrentFollower(preferred->first, *leader_report->FindReplica(shard->id));
-    if (follower == nullptr || follower->is_recovering) continue;
-    if (!previous_shards.contains(shard->id)) {
-      transferable_shards_.insert(shard->id);
-    } else {
-      MoveLeader(map, leader_report->node, {shard->id, preferred->first});
-    }
-  }
-}
-
-void PlacementDriver::MoveLeader(const ShardMap& map, NodeId leader,
-                                 const MoveLeaderRequest& request) {
-  if (const NodeInfo* node = map.FindNode(leader))
-    router_.GetEndpoint().Send(node->address, ShardId{}, request);
 }
 
 }  // namespace hivefs

@@ -8,6 +8,7 @@
 #include "control/capacity_tracker.h"
 #include "control/control_options.h"
 #include "control/control_state.h"
+#include "control/leader_balancer.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "control/slow_node_detector.h"
@@ -19,8 +20,7 @@
 namespace hivefs {
 
 // Polls all nodes, for as long as this node leads the control group. It distributes the shard map,
-// starts and finishes replica moves, marks lost, slow and stopping nodes, and moves leaderships
-// from slow nodes and to preferred ones.
+// starts and finishes replica moves, marks lost, slow and stopping nodes, and moves leaderships.
 class PlacementDriver {
  public:
   PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
@@ -59,9 +59,7 @@ class PlacementDriver {
   Task<> PublishSlowMarks();
   SyncNodeRequest MakeSyncRequest(uint64_t map_version) const;
   void SendMapToNodes(const ShardMap& map);
-  void MoveLeadersFromSlowNodes(const ShardMap& map);
-  void MoveLeadersToPreferredNodes(const ShardMap& map);
-  void MoveLeader(const ShardMap& map, NodeId leader, const MoveLeaderRequest& request);
+  void MoveLeaders(const ShardMap& map, const std::vector<LeaderMove>& moves);
 
   ShardRouter& router_;
   Replica& replica_;
@@ -70,10 +68,9 @@ class PlacementDriver {
   const uint64_t shard_split_bytes_;
   StopMarks stop_marks_;
   CapacityTracker capacities_;
+  LeaderBalancer leaders_;
   NodeReports reports_;  // Of the last round.
   std::map<NodeId, TimePoint> silence_start_times_;
-  // The shards whose preferred node was ready to lead in the last round.
-  std::set<ShardId> transferable_shards_;
   std::map<ShardId, NodeId> blocked_moves_;  // See CheckPlacementReply.
   uint64_t settled_map_version_ = 0;
   bool was_every_node_usable_ = false;  // When the placement was last planned.

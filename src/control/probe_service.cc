@@ -110,7 +110,9 @@ Task<bool> ProbeService::SendProbe(NodeInfo target, Buffer bytes) {
 // Probes miss most short stalls, and all those of the node that starts the rounds.
 Task<> ProbeService::MeasureStalls() {
   while (true) {
-    const TimePoint due_time = GetTime() + kStallTimerInterval;
+    // A fixed interval could fall into step with periodic stalls, and then miss all of them.
+    const TimePoint due_time = GetTime() + (kStallTimerInterval / 2) +
+                               Duration(GenerateRandom() % kStallTimerInterval.count());
     co_await SleepUntil(due_time);
     longest_stall_ = std::max(longest_stall_, GetTime() - due_time);
   }

@@ -100,6 +100,11 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   // Larger probes would take much of such a link from the repairs of a marked node.
   const Duration min_renewal_latency =
       std::max(kMinSlowLatency / kMarkedNodeFactor, kMarkedNodeFactor * median_latency);
+  // A node that often lacks a processor answers some probes at once, but its timer is late.
+  const Duration min_outlier_stall =
+      timer_stalls_.empty()
+          ? Duration::max()
+          : std::max(kMinLastingDelay, kSlowNodeFactor * FindMedian(timer_stalls_).second);
   std::set<NodeId> suspects;
   for (const auto& [node, latency] : latencies) {
     const bool is_outlier = latency >= min_outlier_latency;
@@ -114,7 +119,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     const Duration own_stall = std::max(timer_stalls_[node], previous_timer_stalls_[node]);
     verdicts[node].exceeds_own_stall =
         is_outlier && latency >= std::max(kMinStallDuration, own_stall * 3 / 2);
-    const bool has_lasting_delay = RecordDelay(node, is_outlier && latency >= kMinLastingDelay);
+    const bool has_lasting_delay = RecordDelay(node, (is_outlier && latency >= kMinLastingDelay) ||
+                                                         timer_stalls_[node] >= min_outlier_stall);
     if (renews_mark || has_lasting_delay || verdicts[node].fails_routine_probe) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {

@@ -23,7 +23,7 @@ class SlowNodeDetector {
 
   Task<> RunRounds();
   Task<std::map<NodeId, ProbeVerdict>> RunRound(const ShardMap& map);
-  // Returns true if the routine probes of `node` were delayed in nearly all recent rounds.
+  // Returns true if the probes or the timer of `node` were delayed in nearly all recent rounds.
   bool RecordDelay(NodeId node, bool is_delayed);
   // Compares `suspects` with `reference` by larger probes, and returns the slow ones.
   Task<std::set<NodeId>> ConfirmSuspects(const ShardMap& map, std::set<NodeId> suspects,

@@ -83,6 +83,8 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
 Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   ShardRouter& router = *components_.router;
   if (request.map) router.UpdateShardMap(*std::move(request.map));
+  if (request.upload_probe_round)
+    components_.chunk_store->SetUploadProbeRound(*request.upload_probe_round);
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {
     reconciler_.ConfirmShardMap(report.replicas);

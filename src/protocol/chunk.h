@@ -18,6 +18,7 @@ namespace hivefs {
 inline constexpr size_t kMaxRequestChunkCount = 4096;
 inline constexpr size_t kMaxRequestChunkBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxUploadDelayMs = 256;
+inline constexpr Duration kExpeditedReplayDuration = 2s;
 
 struct ChunkDescriptor {
   ChunkHash hash;
@@ -95,6 +96,14 @@ struct OfferRequest {
   // The caller cannot upload. A chunk that the leader lacks is then kStored if another replica has
   // it, kLost if none has, and kRepairing only while a replica that may have it is unreachable.
   bool has_no_bytes = false;
+};
+
+// To a node (ShardId 0), with no reply. A caller waits for the sender's replay, so the sender's
+// Offers count as overdue for kExpeditedReplayDuration, also those that already wait.
+struct ExpediteReplayRequest {
+  static constexpr Method kMethod{
+      .name = "chunk.ExpediteReplay", .allowed_roles = kWriterRoles, .min_level = kLevel1};
+  using Reply = EmptyReply;
 };
 
 struct UploadReply {

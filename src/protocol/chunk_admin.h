@@ -85,6 +85,8 @@ struct ChunkNodeStatistics {
   // The disks that have not failed, if appends keep failing on all of them.
   std::vector<std::string> unwritable_directories;
   bool is_first_disk_low = false;  // FirstDiskLevel::kReserveOnly, which makes available_bytes 0.
+  // The mean wait for upload credits, over about the last second.
+  Extension<uint32_t> upload_wait_ms;
 };
 
 // To a node (ShardId 0).

@@ -9,6 +9,10 @@
 
 namespace hivefs {
 
+// With this many base voters and an extra one, every quorum stores as many copies as the base
+// voters do. So an extra voter can take the bytes of a late base voter.
+inline constexpr size_t kReplaceableBaseVoterCount = 3;
+
 // All voters of an erasure-coded shard are base voters.
 size_t GetMaxBaseVoterCount(const ShardMap& map, const ShardInfo& shard);
 std::span<const NodeId> GetBaseVoters(const ShardMap& map, const ShardInfo& shard);

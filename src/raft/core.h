@@ -38,6 +38,10 @@ class RaftCoreContext {
   virtual bool IsNodeSlow(NodeId node) = 0;
   // See GetIndexOnlyVoters. Replicas need not agree on this either.
   virtual bool IsIndexOnlyVoter(NodeId node) = 0;
+  // See RaftPeerDelays. A late voter is omitted if an index-only one can take its attachments.
+  virtual bool IsNodeLate(NodeId /*node*/) { return false; }
+  virtual void RecordAttachmentAnswer(Duration /*latency*/) {}
+  virtual void RecordPendingAttachment(NodeId /*node*/, Duration /*age*/) {}
   virtual RaftPlacement GetPlacement() = 0;
   // See RaftHostOptions::has_restored_disk.
   virtual bool HasRestoredDisk() = 0;
@@ -174,12 +178,18 @@ class RaftCore {
     Duration lag{};
   };
 
+  struct InFlightRequest {
+    uint64_t last_index = 0;
+    uint64_t size = 0;
+    std::optional<TimePoint> attachment_time;  // When it was sent, if it has an attachment.
+  };
+
   // The leader's state for one other member.
   struct Progress {
     ReplicationMode mode = ReplicationMode::kProbing;
     uint64_t next_index = 0;
     uint64_t match_index = 0;
-    std::deque<std::pair<uint64_t, uint64_t>> in_flight;  // Last index and size of each request.
+    std::deque<InFlightRequest> in_flight;
     uint64_t in_flight_bytes = 0;
     uint64_t sent_commit_index = 0;
     uint64_t acknowledged_commit_index = 0;
@@ -187,7 +197,9 @@ class RaftCore {
     uint64_t probe_round = 0;  // Responses of earlier rounds do not change `mode`.
     RaftEligibility eligibility = RaftEligibility::kMajority;
     bool is_in_read_quorum = false;  // Its response helped to confirm the last read round.
-    std::optional<bool> is_omitted;  // The result of IsOmitted since the last tick.
+    std::optional<bool> is_omitted;  // From UpdateOmissions, until a tick resets it.
+    bool is_late = false;
+    TimePoint lateness_time;  // When `is_late` last agreed with the context.
     TimePoint next_probe_time;
     TimePoint contact_deadline;
     LagTimer lag_timer;
@@ -291,10 +303,13 @@ class RaftCore {
   void SendHeartbeats();
   void SendEntries(NodeId node, Progress& progress);
   // The last index that may be sent to `node` now.
-  uint64_t GetSendLimit(NodeId node, Progress& progress) const;
-  // True if `node` is slow or index-only, and the other voters can commit without it.
-  bool IsOmitted(NodeId node) const;
-  bool CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const;
+  uint64_t GetSendLimit(NodeId node, Progress& progress);
+  // Omits the slow, late and index-only followers, except for as few as a commit needs.
+  void UpdateOmissions();
+  // Returns whether this group treats `node` as late.
+  bool UpdateLateness(NodeId node, Progress& progress);
+  bool CanCommitWithoutOmitted() const;
+  void ReportPendingAttachment(NodeId node, const Progress& progress);
   void SendProbe(NodeId node, Progress& progress);
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
   // Requests the attachment and returns false if the entry cannot be sent yet.
@@ -372,6 +387,7 @@ class RaftCore {
   // Leading.
   std::map<NodeId, Progress> followers_;
   uint64_t term_start_index_ = 0;
+  uint64_t sent_attachment_index_ = 0;  // The last entry whose attachment any follower was sent.
   uint64_t requested_read_round_ = 0;
   uint64_t sent_read_round_ = 0;
   std::set<uint64_t> loading_indexes_;

@@ -51,7 +51,7 @@ void RaftCore::ClearLeaderState() {
   loading_indexes_.clear();
   output_.snapshot_targets.clear();
   output_.attachment_loads.clear();
-  requested_read_round_ = sent_read_round_ = 0;
+  requested_read_round_ = sent_read_round_ = sent_attachment_index_ = 0;
   step_down_time_ = kNoDeadline;
   own_lag_timer_ = commit_lag_timer_ = sync_lag_timer_ = {};
   sync_latency_ = Duration::max();
@@ -262,6 +262,7 @@ void RaftCore::RunLeaderTick() {
   const uint64_t due_index = std::min(commit_index_, deferral_.due_index());
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
+    ReportPendingAttachment(node, progress);
     if (due_index >= progress.next_index || commit_index_ < log_.GetLastIndex() ||
         progress.next_index > commit_index_) {
       progress.is_omitted.reset();  // Otherwise its unsent entries are committed and deferred.
@@ -320,8 +321,10 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendAccepted
     progress->next_index = progress->match_index + 1;
   }
   auto& in_flight = progress->in_flight;
-  while (!in_flight.empty() && in_flight.front().first <= progress->match_index) {
-    progress->in_flight_bytes -= in_flight.front().second;
+  while (!in_flight.empty() && in_flight.front().last_index <= progress->match_index) {
+    progress->in_flight_bytes -= in_flight.front().size;
+    if (const std::optional<TimePoint> send_time = in_flight.front().attachment_time)
+      context_.RecordAttachmentAnswer(context_.GetTime() - *send_time);
     in_flight.pop_front();
   }
   UpdateLeaderCommitIndex();

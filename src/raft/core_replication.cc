@@ -1,5 +1,7 @@
 // RaftCore: what the leader sends, with flow control and the lifetime of attachments.
 
+#include <absl/container/inlined_vector.h>
+
 #include "raft/core.h"
 
 namespace hivefs {
@@ -24,6 +26,8 @@ constexpr Duration kAdvanceTimeout = 3s;
 constexpr Duration kProgressTimeout = 2s;
 // No proposal waits for a slow node, so this bounds the entries in its memory.
 constexpr uint64_t kMaxSlowNodeUnappliedCount = 1024;
+constexpr Duration kMaxRecipientChangeDelay = 400ms;
+constexpr size_t kUsualFollowerCount = 4;
 
 }  // namespace
 
@@ -86,21 +90,26 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
          progress.in_flight.size() < kWindowRequestCount) {
     std::vector<RaftEntry> entries;
     uint64_t size = 0;
+    std::optional<TimePoint> attachment_time;
     for (uint64_t index = progress.next_index;
          index <= last_index && size < kRequestBytes && PrepareEntry(index); ++index) {
       const RaftEntry& entry = entries.emplace_back(log_.GetEntry(index));
       size += sizeof(entry) + entry.command.size() + GetTotalSize(entry.attachment);
-      if (entry.has_attachment && entry.attachment.empty())
+      if (!entry.attachment.empty()) {
+        attachment_time = context_.GetTime();
+        sent_attachment_index_ = std::max(sent_attachment_index_, index);
+      } else if (entry.has_attachment) {
         progress.omission_time = context_.GetTime();
+      }
     }
     if (entries.empty()) return;
     SendAppendRequest(node, progress, std::move(entries));
-    progress.in_flight.emplace_back(progress.next_index - 1, size);
+    progress.in_flight.push_back({progress.next_index - 1, size, attachment_time});
     progress.in_flight_bytes += size;
   }
 }
 
-uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) const {
+uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) {
   const auto& [committed, latest] = memberships_;
   const bool is_leaving = committed.HasVoter(node) && !latest.HasVoter(node);
   const bool is_joining = !committed.HasVoter(node) && latest.HasVoter(node);
@@ -114,8 +123,8 @@ uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) const {
       return GetVoterValue(voter, durable_index_, get_match_index);
     });
   }
-  if (!progress.is_omitted) progress.is_omitted = IsOmitted(node);
-  if (!*progress.is_omitted) return log_.GetLastIndex();
+  if (!progress.is_omitted) UpdateOmissions();
+  if (progress.is_omitted == false) return log_.GetLastIndex();
   if (progress.next_index > deferral_.due_index() &&
       progress.eligibility == RaftEligibility::kMajority) {
     return 0;
@@ -125,21 +134,53 @@ uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) const {
   return is_backlogged && context_.IsNodeSlow(node) ? 0 : commit_index_;
 }
 
-bool RaftCore::IsOmitted(NodeId node) const {
-  // An index-only voter is needed before a slow one.
-  const bool is_slow = context_.IsNodeSlow(node);
-  const auto is_omitted = [&](NodeId voter) {
-    return (!is_slow && context_.IsIndexOnlyVoter(voter)) || context_.IsNodeSlow(voter);
-  };
-  return is_omitted(node) && CanCommitWithout(is_omitted);
+void RaftCore::UpdateOmissions() {
+  // Sorted by the order in which the followers are needed. A rotation that differs for each
+  // leadership breaks ties, so that all index-only voters share the bytes of an omitted node.
+  absl::InlinedVector<std::tuple<bool, bool, bool, uint64_t, NodeId>, kUsualFollowerCount> omitted;
+  for (uint64_t position = role_round_; auto& [node, progress] : followers_) {
+    const bool is_slow = context_.IsNodeSlow(node);
+    const bool is_index_only = context_.IsIndexOnlyVoter(node);
+    const bool is_late = UpdateLateness(node, progress);
+    progress.is_omitted = is_slow || is_late || is_index_only;
+    if (progress.is_omitted == true)
+      omitted.emplace_back(is_slow, is_late, is_index_only, ++position % followers_.size(), node);
+  }
+  std::ranges::sort(omitted);
+  for (const auto& follower : omitted) {
+    if (CanCommitWithoutOmitted()) break;
+    followers_.at(std::get<NodeId>(follower)).is_omitted = false;
+  }
 }
 
-bool RaftCore::CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const {
+// Changing the recipient sends the uncommitted attachments a second time, to a pool that may be
+// saturated. So the group waits for a moment at which it has none, unless that takes too long.
+bool RaftCore::UpdateLateness(NodeId node, Progress& progress) {
+  const TimePoint now = context_.GetTime();
+  const bool is_late = context_.IsNodeLate(node);
+  const bool repeats_attachments = commit_index_ < sent_attachment_index_;
+  if (is_late == progress.is_late || !repeats_attachments ||
+      now >= progress.lateness_time + kMaxRecipientChangeDelay) {
+    progress.is_late = is_late;
+    progress.lateness_time = now;
+  }
+  return progress.is_late;
+}
+
+void RaftCore::ReportPendingAttachment(NodeId node, const Progress& progress) {
+  for (const InFlightRequest& request : progress.in_flight) {
+    if (request.attachment_time)
+      return context_.RecordPendingAttachment(node, context_.GetTime() - *request.attachment_time);
+  }
+}
+
+bool RaftCore::CanCommitWithoutOmitted() const {
   const auto can_acknowledge = [&](NodeId node, const Progress& progress) {
     const bool makes_progress = progress.lag_timer.lag < kRetryInterval ||
                                 context_.GetTime() < progress.advance_time + kProgressTimeout;
     return static_cast<uint64_t>(progress.mode == ReplicationMode::kStreaming && makes_progress &&
-                                 !is_omitted(node) && GetLink(node) != RaftPeerLink::kSilent);
+                                 progress.is_omitted == false &&
+                                 GetLink(node) != RaftPeerLink::kSilent);
   };
   return commit_lag_timer_.lag < kProgressTimeout &&
          GetQuorumValue(static_cast<uint64_t>(!HasSlowDisk()), can_acknowledge) == 1;
@@ -151,7 +192,7 @@ NodeId RaftCore::FindLaggingFollower() const {
     const bool has_omissions = now < progress.omission_time + kOmissionRetention;
     const uint64_t max_bytes = has_omissions ? kLaggingBytesAfterOmission : kLaggingBytes;
     const bool is_behind =
-        progress.match_index < commit_index_ &&
+        progress.match_index < commit_index_ && !context_.IsNodeLate(node) &&
         (progress.in_flight_bytes > max_bytes || progress.in_flight.size() > kLaggingRequestCount ||
          progress.lag_timer.lag > kLaggingDuration);
     // An overloaded node may stall for long enough to become silent.

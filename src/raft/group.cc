@@ -136,12 +136,23 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
   return status;
 }
 
-bool RaftGroup::IsIndexOnlyVoter(NodeId node) {
+void RaftGroup::RefreshVoterRoles() {
   if (auto map = services_.router.GetShardMap(); map != voter_role_map_) {
     voter_role_map_ = std::move(map);
     index_only_voters_ = GetIndexOnlyVoters(*voter_role_map_, shard_);
   }
+}
+
+bool RaftGroup::IsIndexOnlyVoter(NodeId node) {
+  RefreshVoterRoles();
   return std::ranges::count(index_only_voters_, node) != 0;
+}
+
+bool RaftGroup::IsNodeLate(NodeId node) {
+  RefreshVoterRoles();
+  return !index_only_voters_.empty() &&
+         voter_role_map_->replica_count <= kReplaceableBaseVoterCount &&
+         services_.delays.IsLate(node, voter_role_map_->nodes.size() - 1, GetTime());
 }
 
 RaftPlacement RaftGroup::GetPlacement() {

@@ -83,6 +83,11 @@ class RaftGroup final : public Replica, private RaftCoreContext {
            (node != services_.options.node && map->HasNodeFlag(node, &NodeInfo::is_stopping));
   }
   bool IsIndexOnlyVoter(NodeId node) override;
+  bool IsNodeLate(NodeId node) override;
+  void RecordAttachmentAnswer(Duration latency) override { services_.delays.RecordAnswer(latency); }
+  void RecordPendingAttachment(NodeId node, Duration age) override {
+    services_.delays.RecordPendingRequest(node, age, GetTime());
+  }
   RaftPlacement GetPlacement() override;
   bool HasRestoredDisk() override { return services_.options.has_restored_disk; }
   bool HasFailedAttachment() override { return writer_.HasFailedAttachment(); }
@@ -94,6 +99,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   Status AcceptSnapshotLeader(const RaftSnapshotPageRequest& page);
   void InstallSnapshot(const RaftAppliedState& state);
 
+  void RefreshVoterRoles();
   void ScheduleStep();
   void RunStep();
   void SendMessages(std::vector<RaftMessage> messages);

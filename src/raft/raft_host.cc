@@ -137,9 +137,9 @@ class RaftHostImpl final : public RaftHost {
                  [this] { peer_links_changed_.NotifyAll(); }),
         loops_(std::move(loops)) {
     for (const auto& loop : loops_) {
-      loop->services =
-          std::make_unique<RaftServices>(options_, environment, store, router, *log_, flusher_,
-                                         monitor_, counters_, loop->snapshot_slots, loop->scope);
+      loop->services = std::make_unique<RaftServices>(options_, environment, store, router, *log_,
+                                                      flusher_, monitor_, delays_, counters_,
+                                                      loop->snapshot_slots, loop->scope);
       loop->services->rebuild_replica = [&groups = *loop](ShardId shard, auto common_position) {
         groups.scope.Spawn(RebuildGroup(groups, shard, common_position));
       };
@@ -505,6 +505,7 @@ class RaftHostImpl final : public RaftHost {
   const std::unique_ptr<RaftSharedLog> log_;
   RaftStoreFlusher flusher_;
   RaftPeerMonitor monitor_;
+  RaftPeerDelays delays_;
   std::vector<std::unique_ptr<LoopGroups>> loops_;
   TaskScope scope_;
 };

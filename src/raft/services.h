@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "async/semaphore.h"
+#include "raft/peer_delays.h"
 #include "raft/peer_monitor.h"
 #include "raft/shared_log.h"
 #include "raft/store_flusher.h"
@@ -29,6 +30,7 @@ struct RaftServices {
   RaftSharedLog& log;
   RaftStoreFlusher& flusher;
   RaftPeerMonitor& monitor;
+  RaftPeerDelays& delays;
   RaftCounters& counters;
   Semaphore& snapshot_slots;
   TaskScope& loop_scope;  // Outlives any one group.

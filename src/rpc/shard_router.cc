@@ -63,12 +63,13 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request, TimePoint deadline,
-                               InterruptFlag interrupt) override {
+                               InterruptFlag interrupt,
+                               std::function<BufferList()> encode_retry) override {
     Status last_error(ErrorCode::kTimeout, "no reply");
     Task<Result<Buffer>> call =
         method.is_any_replica
             ? CallAnyReplica(shard, method, std::move(request), &last_error)
-            : CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt));
+            : CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt), std::move(encode_retry));
     if (deadline == kNoDeadline) co_return co_await call;
     if (auto reply = co_await AwaitUntil(deadline, std::move(call))) co_return *std::move(reply);
     co_return MakeError(ErrorCode::kTimeout, "{} on shard {} timed out: {}", method.name, shard,
@@ -91,7 +92,8 @@ class CachingShardRouter final : public ShardRouter {
   };
 
   Task<Result<Buffer>> CallLeader(ShardId shard, Method method, BufferList request,
-                                  Status* last_error, InterruptFlag interrupt) {
+                                  Status* last_error, InterruptFlag interrupt,
+                                  std::function<BufferList()> encode_retry) {
     bool may_be_executed = false;
     TimePoint first_failure_time;
     absl::flat_hash_set<NodeId> refusing_nodes;
@@ -100,6 +102,7 @@ class CachingShardRouter final : public ShardRouter {
       bool is_redirected = false;
       if (Result<Target> target = SelectTarget(shard); target.ok()) {
         if (!may_be_executed) HIVEFS_CO_TRY(BeginCommit(interrupt));
+        if (failure_count > 0 && encode_retry) request = encode_retry();
         Task<Result<Buffer>> call =
             endpoint_.CallRaw(std::move(target->address), shard, method, request);
         Result<Buffer> reply = co_await (
@@ -163,7 +166,7 @@ class CachingShardRouter final : public ShardRouter {
     }
     if (!outcome) {
       calls.Spawn([&]() -> Task<> {
-        outcome = co_await CallLeader(shard, method, request, last_error, nullptr);
+        outcome = co_await CallLeader(shard, method, request, last_error, nullptr, nullptr);
         call_ended.NotifyAll();
       });
     }

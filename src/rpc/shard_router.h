@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -40,8 +41,10 @@ class ShardRouter {
   // When a node last answered that it is the elected leader of `shard`, but does not serve yet.
   virtual TimePoint GetElectedLeaderReplyTime(ShardId shard) = 0;
 
+  // Each retry sends the result of `encode_retry` instead of `request`, unless that is empty.
   virtual Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
-                                       TimePoint deadline, InterruptFlag interrupt) = 0;
+                                       TimePoint deadline, InterruptFlag interrupt,
+                                       std::function<BufferList()> encode_retry) = 0;
 
   // Calls the leader of `shard`. It follows redirects, refreshes the map, and retries on
   // kNotLeader, kUnavailable and kOutcomeUnknown, so `request` must be idempotent. At `deadline` it
@@ -56,7 +59,17 @@ class ShardRouter {
                                              TimePoint deadline = kNoDeadline,
                                              InterruptFlag interrupt = nullptr) {
     return RpcEndpoint::DecodeReply<typename Request::Reply>(
-        CallRaw(shard, Request::kMethod, EncodeToBuffers(request), deadline, std::move(interrupt)));
+        CallRaw(shard, Request::kMethod, EncodeToBuffers(request), deadline, std::move(interrupt),
+                nullptr));
+  }
+
+  // Like Call, for a request that changes over time: `get_request` runs before each attempt.
+  template <typename Function, typename Request = std::decay_t<std::invoke_result_t<Function>>>
+  Task<Result<typename Request::Reply>> CallWithUpdates(ShardId shard, Function get_request,
+                                                        TimePoint deadline) {
+    const auto encode = [get_request] { return EncodeToBuffers(get_request()); };
+    return RpcEndpoint::DecodeReply<typename Request::Reply>(
+        CallRaw(shard, Request::kMethod, encode(), deadline, nullptr, encode));
   }
 };
 

@@ -67,9 +67,8 @@ class ChunkUploader::ShardUpload {
       request.prepare_epoch = uploader_.prepare_epoch_;
       request.waits_for_uploads = wait_count > 0;
       request.is_replay = uploader_.is_replaying_;
-      if (batch_.start_time != kNoDeadline) request.age_ms = (GetTime() - batch_.start_time) / 1ms;
-      const std::vector<OfferAnswer> answers =
-          HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
+      const std::vector<OfferAnswer> answers = HIVEFS_CO_TRY(
+          co_await uploader_.SendOffer(shard_, std::move(request), batch_.start_time, deadline_));
       missing_ = TakeMissingChunks(answers, wait_count);
       if (!missing_.empty()) HIVEFS_CO_TRY(co_await UploadChunks(missing_));
       missing_.clear();
@@ -148,7 +147,7 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
   for (const ChunkShardGroup& group : groups) {
     OfferRequest request = MakeOfferRequest(group.chunks);
     request.has_no_bytes = true;
-    offers.push_back(SendOffer(group.shard, std::move(request), deadline));
+    offers.push_back(SendOffer(group.shard, std::move(request), kNoDeadline, deadline));
   }
   const auto replies = co_await AwaitAll(std::move(offers));
 
@@ -176,14 +175,27 @@ Task<Status> ChunkUploader::StoreChunks(ChunkUploadBatch batch, TimePoint deadli
 }
 
 Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, OfferRequest request,
+                                                                TimePoint write_time,
                                                                 TimePoint deadline) {
-  OfferReply reply = HIVEFS_CO_TRY(co_await router_.Call(shard, request, deadline));
+  const auto update_age = [&]() -> const OfferRequest& {
+    if (write_time != kNoDeadline) request.age_ms = (GetTime() - write_time) / 1ms;
+    return request;
+  };
+  OfferReply reply = HIVEFS_CO_TRY(co_await router_.CallWithUpdates(shard, update_age, deadline));
   if (reply.answers.size() != request.chunks.size()) {
     co_return MakeError(ErrorCode::kCorruption, "shard {} gave {} answers for {} offered chunks",
                         shard, reply.answers.size(), request.chunks.size());
   }
   if (reply.is_pool_full) MarkShardFull(request.chunks.front().hash);
   co_return std::move(reply.answers);
+}
+
+void ChunkUploader::ExpediteReplay() {
+  if (!is_replaying_ || GetTime() < next_expedite_time_) return;
+  next_expedite_time_ = GetTime() + (kExpeditedReplayDuration / 2);
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  for (const NodeInfo& node : map->nodes)
+    router_.GetEndpoint().Send(node.address, ShardId{}, ExpediteReplayRequest{});
 }
 
 void ChunkUploader::MarkShardFull(const ChunkHash& hash) {

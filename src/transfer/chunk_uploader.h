@@ -62,12 +62,15 @@ class ChunkUploader {
   bool IsPoolFull() const { return !full_shards_.empty(); }
   const ChunkUploadStatistics& GetStatistics() const { return statistics_; }
   void SetReplaying(bool is_replaying) { is_replaying_ = is_replaying; }
+  // Call it repeatedly while a caller waits for the replay. See ExpediteReplayRequest.
+  void ExpediteReplay();
 
  private:
   class ShardUpload;
 
+  // `write_time` is ChunkUploadBatch::start_time.
   Task<Result<std::vector<OfferAnswer>>> SendOffer(ShardId shard, OfferRequest request,
-                                                   TimePoint deadline);
+                                                   TimePoint write_time, TimePoint deadline);
   void MarkShardFull(const ChunkHash& hash);
   Task<> PollFullShards();
 
@@ -75,6 +78,7 @@ class ChunkUploader {
   UploadCompressor compressor_;
   ChunkUploadStatistics statistics_;
   bool is_replaying_ = false;
+  TimePoint next_expedite_time_ = TimePoint::min();
   uint64_t prepare_epoch_ = 0;
   // A hash of each full shard, by the start of its range. Unlike an id, it outlasts a split.
   std::map<uint32_t, ChunkHash> full_shards_;

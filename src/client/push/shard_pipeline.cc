@@ -21,6 +21,7 @@ constexpr Duration kJournaledPrepareInterval = 1s;
 constexpr Duration kCommitDelay = 5ms;
 // Further records prolong the delay of one that has no chunks, and so has not waited for a batch.
 constexpr Duration kMaxCommitDelay = 50ms;
+constexpr Duration kExpediteInterval = 100ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
 constexpr Duration kChunkStateCheckInterval = 250ms;
 // A call can stall between its requests, as in a page fault that awaits the shard's later records.
@@ -193,11 +194,13 @@ Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
   for (const auto& chunk : chunks) request.hashes.push_back(chunk->descriptor.hash);
   std::ranges::sort(request.hashes);
   request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
+  const TimePoint start_time = GetTime();
   const auto reply = co_await CallShard(request);
   if (!reply.ok()) {
     failure_.SetError(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
     co_return reply.status();
   }
+  backlog_.throttle().RecordPrepared(GetTime() - start_time);
   pusher_.uploader().RecordPrepareEpoch(reply->gc_epoch);
   const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
   for (const auto& chunk : chunks) chunk->prepare_guard = guard;
@@ -402,16 +405,26 @@ Task<Status> ShardPipeline::WaitUntil(std::function<bool()> condition) {
   co_return Status();
 }
 
+Task<Status> ShardPipeline::WaitForReplay(std::function<bool()> condition) {
+  // A shard without chunks to replay needs only a few round trips, and no priority.
+  while (!condition()) {
+    const auto status = co_await AwaitFor(kExpediteInterval, WaitUntil(condition));
+    if (status) co_return *status;
+    pusher_.uploader().ExpediteReplay();
+  }
+  co_return Status();
+}
+
 Task<Status> ShardPipeline::WaitUntilRegistered() {
   return WaitUntil([this] { return is_registered_; });
 }
 
 Task<Status> ShardPipeline::WaitUntilReplayed() {
-  return WaitUntil([this] { return is_replayed_; });
+  return WaitForReplay([this] { return is_replayed_; });
 }
 
 Task<Status> ShardPipeline::WaitUntilReleasedByReplay(InodeId inode) {
-  return WaitUntil([this, inode] { return !IsInherited(inode); });
+  return WaitForReplay([this, inode] { return !IsInherited(inode); });
 }
 
 Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence, CommitWaiter waiter) {

@@ -132,6 +132,8 @@ class ShardPipeline {
   void EnqueueRecord(PendingRecord record);
   void RemoveCommittedRecords(Sequence watermark);
   Task<Status> WaitUntil(std::function<bool()> condition);
+  // Like WaitUntil, and gives the uploads of a replay priority on the nodes meanwhile.
+  Task<Status> WaitForReplay(std::function<bool()> condition);
 
   Task<> SendPrepares();
   Task<Status> PrepareChunks(const PendingChunkList& chunks);

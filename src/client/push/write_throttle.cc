@@ -17,6 +17,13 @@ constexpr Duration kLagWindow = 10s;
 constexpr Duration kUnitWeightLag = 250ms;
 constexpr Duration kWeightedCommitWindow = 1s;
 constexpr int kMaxCommitWeight = 3;
+// With no queue at all, the lag is about four times the latency of a Prepare, plus the waits for
+// batches. A target below that would lower the limit to its base, so the target rises above it.
+constexpr int kTargetLagPerPrepareLatency = 6;
+constexpr Duration kBatchingLag = 250ms;
+constexpr Duration kMaxTargetLag = 2s;
+// The estimate of that latency falls at once, and rises by this fraction for each Prepare.
+constexpr int kPrepareLatencyRiseDivisor = 8;
 // Commits count only up to the write buffer's size plus the uploads of this window: the rate of
 // duplicates says nothing about how fast new data would drain.
 constexpr Duration kUploadWindow = 200ms;
@@ -113,11 +120,24 @@ void WriteThrottle::RecordCommitted(uint64_t byte_count, Duration lag, TimePoint
   HIVEFS_CHECK(buffered_bytes_ + byte_count <= backlog_bytes_);
   backlog_bytes_ -= byte_count;
   committed_bytes_.AddTerm(byte_count, now);
+  const Duration unit_lag = GetUnitWeightLag();
   weighted_committed_bytes_.AddTerm(
-      ScaleBytes(byte_count, kUnitWeightLag, std::max(lag, kUnitWeightLag / kMaxCommitWeight)),
-      now);
+      ScaleBytes(byte_count, unit_lag, std::max(lag, unit_lag / kMaxCommitWeight)), now);
   max_lag_ns_.RaiseSum(lag.count(), now);
   RecordProgress(now);
+}
+
+void WriteThrottle::RecordPrepared(Duration latency) {
+  const Duration rise =
+      (std::min(latency, kMaxTargetLag) - prepare_latency_) / kPrepareLatencyRiseDivisor;
+  prepare_latency_ = std::min(latency, prepare_latency_ + rise);
+}
+
+Duration WriteThrottle::GetUnitWeightLag() const {
+  const Duration target_lag =
+      std::min((kTargetLagPerPrepareLatency * prepare_latency_) + kBatchingLag, kMaxTargetLag);
+  return std::max(kUnitWeightLag,
+                  Duration(ScaleBytes(target_lag.count(), target_lag, kWeightedCommitWindow)));
 }
 
 void WriteThrottle::RecordUploaded(uint64_t byte_count, TimePoint now) {

@@ -29,6 +29,8 @@ class WriteThrottle {
   void RecordCommitted(uint64_t byte_count, Duration lag, TimePoint now);
   // For accepted changes that will never be journaled.
   void RecordDiscarded(uint64_t byte_count);
+  // A Prepare waits behind no chunk bytes, so its latency shows how far away the hive is.
+  void RecordPrepared(Duration latency);
   void RecordUploaded(uint64_t byte_count, TimePoint now);
   // Lets writers fill the journal, until the next upload or commit completes.
   void RecordDisconnection() { is_disconnected_ = true; }
@@ -48,6 +50,7 @@ class WriteThrottle {
   bool IsProgressing(TimePoint now) const;
 
  private:
+  Duration GetUnitWeightLag() const;
   uint64_t GetPipelineWindowBytes(TimePoint now) const;
   bool ExceedsLimit(uint64_t limit) const { return backlog_bytes_ > blocked_bytes_ + limit; }
   bool IsDisconnected(TimePoint now) const;
@@ -67,6 +70,7 @@ class WriteThrottle {
   DecayingSum committed_bytes_;
   DecayingSum weighted_committed_bytes_;  // Each commit is weighted by the inverse of its lag.
   DecayingSum max_lag_ns_;
+  Duration prepare_latency_{};  // Near the lowest recent one.
   TimePoint progress_time_;
   bool is_disconnected_ = false;
 };

@@ -78,11 +78,16 @@ void SimulatedFabric::Partition(const std::vector<std::string>& left,
   }
 }
 
-Duration SimulatedFabric::ReserveLink(const std::string& destination, uint64_t byte_count) {
-  auto& [bytes_per_second, idle_time] = limited_links_.at(destination);
-  idle_time = std::max(idle_time, scheduler_.elapsed_time()) +
-              Duration(byte_count * Duration(1s).count() / bytes_per_second);
-  return idle_time;
+Duration SimulatedFabric::ReserveLink(const std::string& source, const std::string& destination,
+                                      uint64_t byte_count) {
+  const auto reserve = [&](LimitedLink& link) {
+    return link.idle_time = std::max(link.idle_time, scheduler_.elapsed_time()) +
+                            Duration(byte_count * Duration(1s).count() / link.bytes_per_second);
+  };
+  const Duration receive_time = reserve(limited_links_.at(destination));
+  const auto sender = limited_links_.find(source);
+  if (sender == limited_links_.end() || !sender->second.counts_sent_bytes) return receive_time;
+  return std::max(receive_time, reserve(sender->second));
 }
 
 void SimulatedFabric::HealAll() {

@@ -30,6 +30,12 @@ class SimulatedFabric {
     limited_links_[name].bytes_per_second = bytes_per_second;
   }
 
+  // Like LimitReceiveRate, but the bytes that `name` sends count too, as they do for a processor.
+  void LimitTransferRate(const std::string& name, uint64_t bytes_per_second) {
+    LimitReceiveRate(name, bytes_per_second);
+    limited_links_[name].counts_sent_bytes = true;
+  }
+
   void RemoveReceiveRateLimit(const std::string& name) { limited_links_.erase(name); }
 
   // Blocks one direction.
@@ -56,11 +62,13 @@ class SimulatedFabric {
 
   struct LimitedLink {
     uint64_t bytes_per_second = 0;
+    bool counts_sent_bytes = false;
     Duration idle_time{};  // When the queued packets will have passed.
   };
 
-  // Returns when a packet will have passed the limited link of `destination`.
-  Duration ReserveLink(const std::string& destination, uint64_t byte_count);
+  // Returns when a packet will have passed the limited link of `destination`, and that of `source`.
+  Duration ReserveLink(const std::string& source, const std::string& destination,
+                       uint64_t byte_count);
   // Also forgets the sockets that are finished.
   std::vector<std::shared_ptr<SimulatedSocket>> ListSockets();
   Duration SampleLatency() { return latency_.Sample(scheduler_.random()); }

@@ -158,7 +158,7 @@ void SimulatedSocket::QueuePacketOnLink() {
     if (bytes.empty()) outgoing_.pop_front();
   } while (size < kPacketBytes && !outgoing_.empty() && !outgoing_.front().bytes.empty() &&
            outgoing_.front().arrival_time <= fabric_.scheduler_.elapsed_time());
-  outgoing_.push_front({.arrival_time = fabric_.ReserveLink(remote_.name(), size),
+  outgoing_.push_front({.arrival_time = fabric_.ReserveLink(local_.name(), remote_.name(), size),
                         .has_passed_link = true,
                         .bytes = JoinBuffers(parts)});
 }

@@ -23,9 +23,11 @@ class RouterBeforeSplit final : public ShardRouter {
     return old_map_ ? old_map_ : router_.GetShardMap();
   }
   Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request, TimePoint deadline,
-                               InterruptFlag interrupt) override {
+                               InterruptFlag interrupt,
+                               std::function<BufferList()> encode_retry) override {
     old_map_.reset();
-    return router_.CallRaw(shard, method, std::move(request), deadline, std::move(interrupt));
+    return router_.CallRaw(shard, method, std::move(request), deadline, std::move(interrupt),
+                           std::move(encode_retry));
   }
   RpcEndpoint& GetEndpoint() override { return router_.GetEndpoint(); }
   void UpdateShardMap(ShardMap /*map*/) override { old_map_.reset(); }

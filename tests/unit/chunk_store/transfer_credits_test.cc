@@ -79,7 +79,7 @@ TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
       const Semaphore::Permit turn = co_await disk.Acquire();
       co_await SleepFor(1ms);
       last_latency = GetTime() - arrival_time;
-      credits.RecordUpload(kMiB, last_latency, environment_.GetWallTime());
+      credits.RecordUpload(kMiB, last_latency);
       ++upload_count;
     }
   };
@@ -104,7 +104,7 @@ class SharedDiskCreditsTest : public SimulationTest {
         const Semaphore::Permit turn = co_await disk.Acquire();
         co_await SleepFor(1ms);
         latencies_.push_back(GetTime() - arrival_time);
-        credits.RecordUpload(kMiB, latencies_.back(), environment_.GetWallTime());
+        credits.RecordUpload(kMiB, latencies_.back());
       }
     };
     TaskScope scope;
@@ -112,6 +112,12 @@ class SharedDiskCreditsTest : public SimulationTest {
       TransferCredits& credits = leaders.emplace_back(kGiB, 12 * kMiB);
       for (int count = 0; count < 500; ++count) scope.Spawn(upload_repeatedly(credits));
     }
+    scope.Spawn([&]() -> Task<> {
+      for (uint64_t round = 0;; ++round) {
+        for (TransferCredits& credits : leaders) credits.SetProbeRound(round);
+        co_await SleepFor(4s);
+      }
+    });
     simulator_.RunFor(30s);
     latencies_.clear();
     simulator_.RunFor(20s);
@@ -145,6 +151,21 @@ TEST_F(TransferCreditsTest, DefersOnlyWhileSeveralHostsUploadAndWithinHalfOfTheW
   EXPECT_TRUE(credits.TryDefer(1));
   simulator_.RunFor(2s);
   EXPECT_FALSE(credits.TryDefer(1));
+}
+
+TEST_F(TransferCreditsTest, TheWaitersOfOneShardFailAndNoLongerCount) {
+  TransferCredits credits(1000);
+  TransferCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
+  const auto moved = credits.Acquire("host", 1000, 400, kNoDeadline, ShardId{7});
+  const auto remaining = credits.Acquire("host", 1000, 400, kNoDeadline, ShardId{8});
+  simulator_.RunFor(3s);
+  EXPECT_GT(credits.GetMeanWait(), 1500ms);
+  credits.FailWaiters(ShardId{7}, {ErrorCode::kNotLeader, "moved"});
+  EXPECT_EQ(Await(moved).status().code(), ErrorCode::kNotLeader);
+  held.reset();
+  EXPECT_OK(Await(remaining));
+  simulator_.RunFor(5s);
+  EXPECT_LT(credits.GetMeanWait(), 100ms);
 }
 
 TEST_F(TransferCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {

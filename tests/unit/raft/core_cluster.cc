@@ -32,6 +32,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   uint64_t GenerateRandom() override { return cluster.random_(); }
   bool IsPeerCongested(NodeId node) override { return cluster.congested_node_ == node.value; }
   bool IsNodeSlow(NodeId node) override { return cluster.slow_node_ == node.value; }
+  bool IsNodeLate(NodeId node) override { return ContainsNode(cluster.late_nodes_, node); }
   bool IsIndexOnlyVoter(NodeId node) override {
     return ContainsNode(cluster.index_only_voters_, node);
   }

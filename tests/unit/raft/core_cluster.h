@@ -56,6 +56,7 @@ class RaftCoreCluster {
   void SetDiskStalled(uint32_t node, bool is_stalled);
   void SetCongestedNode(uint32_t node) { congested_node_ = node; }  // 0 for none.
   void SetSlowNode(uint32_t node) { slow_node_ = node; }
+  void SetLateNodes(std::vector<NodeId> nodes) { late_nodes_ = std::move(nodes); }
   void SetIndexOnlyVoters(std::vector<NodeId> nodes) { index_only_voters_ = std::move(nodes); }
   void SetPlacement(uint32_t node, RaftPlacement placement);
   // For faults beyond the promises: ends the checks of leaders and committed entries.
@@ -115,6 +116,7 @@ class RaftCoreCluster {
   uint32_t congested_node_ = 0;
   uint32_t slow_node_ = 0;
   bool allows_forks_ = false;
+  std::vector<NodeId> late_nodes_;
   std::vector<NodeId> index_only_voters_;
   uint64_t proposal_count_ = 0;
   std::set<uint64_t> elected_terms_;

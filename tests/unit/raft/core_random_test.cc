@@ -57,6 +57,7 @@ class RandomSchedule {
     if (cluster_.DrawBelow(fault_interval_) == 0) {
       InjectFault(node);
       if (is_large_ && choice >= 94) CutSitePower(node);
+      if (is_large_) cluster_.SetLateNodes(MakeNodeIds({choice % 2 == 0 ? node : 0}));
       if (has_frequent_removals_) RecreateIfRemoved(node);
       if (has_frequent_removals_ && choice < 15) DrawTarget();
     } else if (choice < 60) {

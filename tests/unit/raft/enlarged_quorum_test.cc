@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "unit/raft/core_cluster.h"
@@ -307,12 +308,33 @@ TEST_F(RaftFiveVoterTest, IndexOnlyVotersReceiveAttachmentsOnlyWhileTheCommitNee
   EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 2, 3}));
   EXPECT_TRUE(cluster_.HasApplied(5, cluster_.GetCommittedIndex()));
   cluster_.CrashNode(3);
-  EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 2, 4, 5}));
+  EXPECT_THAT(commit_attachment(), testing::AnyOf(MakeNodeIds({1, 2, 4}), MakeNodeIds({1, 2, 5})));
   cluster_.StartNode(3);
   cluster_.RunFor(1s);
   EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 2, 3}));
   cluster_.SetDiskStalled(2, true);
   EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 3, 4, 5}));
+}
+
+TEST_F(RaftFiveVoterTest, OneIndexOnlyVoterTakesTheAttachmentsOfALateVoter) {
+  const auto commit_attachment = [&] {
+    const uint64_t index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+    cluster_.RunFor(1s);
+    for (uint32_t node = 1; node <= 5; ++node)
+      EXPECT_TRUE(!cluster_.IsRunning(node) || cluster_.HasApplied(node, index)) << node;
+    return cluster_.ListAttachmentHolders(cluster_.GetCore(1).log().GetLastPosition());
+  };
+  cluster_.SetIndexOnlyVoters(MakeNodeIds({4, 5}));
+  cluster_.SetLateNodes(MakeNodeIds({2, 4}));
+  cluster_.RunFor(1s);
+  EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 3, 5}));
+  cluster_.CrashNode(5);
+  cluster_.RunFor(2s);
+  EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 2, 3}));
+  cluster_.StartNode(5);
+  cluster_.SetLateNodes({});
+  cluster_.RunFor(2s);
+  EXPECT_EQ(commit_attachment(), MakeNodeIds({1, 2, 3}));
 }
 
 TEST_F(RaftFiveVoterTest, DefersMessagesThatNoCommitNeeds) {

@@ -1,0 +1,196 @@
+#include "control/leader_balancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/voter_roles.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kMaxNewLeaderLagEntries = 64;
+// With fewer chunk shards for each node, one move overloads its target.
+constexpr size_t kMinShardsPerNode = 4;
+// A node is congested if its wait reaches this duration, and this multiple of the median.
+constexpr Duration kMinCongestedWait = 100ms;
+constexpr int kCongestedWaitFactor = 3;
+constexpr double kSteadyWaitRatio = 0.8;
+constexpr double kLongestWaitRatio = 0.7;
+// A target leads at most this fraction more chunk shards than the mean, plus one.
+constexpr size_t kTargetExcessDivisor = 16;
+// In one round a node sheds an eighth of its chunk leaderships, and more from this wait on.
+constexpr size_t kShedDivisor = 8;
+constexpr Duration kLongWait = 1s;
+constexpr size_t kLongWaitShedDivisor = 3;
+// A node gets no chunk leadership for this long after its congestion.
+constexpr Duration kCongestionRetention = 5s;
+// For this long after any congestion, a node regains only one chunk leadership in each round.
+constexpr Duration kGradualReturnPeriod = 30s;
+
+// A leader that lacks chunks would make hosts upload duplicates.
+bool LacksChunks(const NodeReport& report, ShardId shard) {
+  const ChunkShardStatistics* statistics = report.FindChunkShard(shard);
+  return statistics != nullptr && statistics->repair_count > statistics->unrepairable_count;
+}
+
+// Returns nullptr unless `node` could take over from `leader`.
+const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
+  const auto follower = std::ranges::find(leader.followers, node, &RaftFollowerStatus::node);
+  const bool is_current = follower != leader.followers.end() && follower->is_responsive &&
+                          !follower->is_excluded && !follower->is_receiving_snapshot &&
+                          follower->lag_entries <= kMaxNewLeaderLagEntries;
+  return is_current ? &*follower : nullptr;
+}
+
+size_t CountChunkLeaderships(const NodeReport& report) {
+  return std::ranges::count(report.chunks.shards, true, &ChunkShardStatistics::is_leader);
+}
+
+}  // namespace
+
+std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeReports& reports) {
+  std::vector<LeaderMove> moves;
+  std::map<NodeId, uint64_t> moved_counts;
+  for (const ShardInfo* shard : map.ListShards()) {
+    const NodeReport* leader_report = FindLeaderReport(reports, shard->id);
+    if (leader_report == nullptr || !map.HasNodeFlag(leader_report->node, &NodeInfo::is_slow))
+      continue;
+    const RaftReplicaStatus& leader = *leader_report->FindReplica(shard->id);
+    // The votes of unwritable nodes wait behind any pending upload, so an election needs the
+    // others.
+    const size_t unwritable_count = std::ranges::count_if(
+        leader.voters, [&](NodeId node) { return IsUnwritable(reports, node); });
+    if (2 * unwritable_count >= leader.voters.size()) continue;
+    std::vector<std::tuple<bool, uint64_t, NodeId>> costs;
+    for (const NodeId node : leader.voters) {
+      const auto report = reports.find(node);
+      if (report == reports.end() || map.HasNodeFlag(node, &NodeInfo::is_slow) ||
+          FindCurrentFollower(node, leader) == nullptr) {
+        continue;
+      }
+      const bool is_index_only = std::ranges::count(GetIndexOnlyVoters(map, shard->id), node) != 0;
+      costs.emplace_back(is_index_only || LacksChunks(report->second, shard->id),
+                         report->second.CountLeaderships() + moved_counts[node], node);
+    }
+    if (costs.empty()) continue;
+    const NodeId target = std::get<NodeId>(std::ranges::min(costs));
+    ++moved_counts[target];
+    moves.push_back({leader_report->node, {shard->id, target}});
+  }
+  return moves;
+}
+
+std::vector<LeaderMove> LeaderBalancer::PlanRound(const ShardMap& map, const NodeReports& reports,
+                                                  TimePoint now) {
+  std::vector<LeaderMove> moves = PlanMovesFromSlowNodes(map, reports);
+  if (map.chunk_shards.size() >= kMinShardsPerNode * map.nodes.size())
+    UpdateLoads(map, reports, now);
+  for (const auto& [node, load] : loads_) {
+    if (load.must_shed) ShedLeaderships(map, reports, node, now, moves);
+  }
+  ReturnLeaderships(map, reports, now, moves);
+  return moves;
+}
+
+void LeaderBalancer::UpdateLoads(const ShardMap& map, const NodeReports& reports, TimePoint now) {
+  std::map<NodeId, Duration> waits;
+  std::vector<Duration> sorted_waits;
+  for (const auto& [node, report] : reports) {
+    if (map.HasNodeFlag(node, &NodeInfo::is_slow)) continue;
+    sorted_waits.push_back(waits[node] = report.chunks.upload_wait_ms.value_or(0) * 1ms);
+  }
+  std::erase_if(loads_, [&](const auto& load) { return !waits.contains(load.first); });
+  if (waits.empty()) return;
+  std::ranges::sort(sorted_waits);
+  const Duration min_congested_wait =
+      std::max(kMinCongestedWait, kCongestedWaitFactor * sorted_waits[(waits.size() - 1) / 2]);
+  for (const auto& [node, wait] : waits) {
+    NodeLoad& load = loads_[node];
+    const bool is_congested = wait >= min_congested_wait;
+    // A queue outlasts its cause, so a node whose queue already shrinks has shed enough. Shorter
+    // queues often come from the node with the longest, which is a follower of their shards.
+    load.must_shed = is_congested && load.is_congested && wait >= kSteadyWaitRatio * load.wait &&
+                     wait >= kLongestWaitRatio * sorted_waits.back();
+    load.wait = wait;
+    load.is_congested = is_congested;
+    if (is_congested) congestion_time_ = load.congestion_time = now;
+  }
+}
+
+bool LeaderBalancer::HasSpareCapacity(NodeId node, TimePoint now) const {
+  const auto load = loads_.find(node);
+  return load == loads_.end() || now >= load->second.congestion_time + kCongestionRetention;
+}
+
+void LeaderBalancer::ShedLeaderships(const ShardMap& map, const NodeReports& reports, NodeId node,
+                                     TimePoint now, std::vector<LeaderMove>& moves) {
+  const Duration wait = loads_.at(node).wait;
+  // Among equal nodes a queue forms by chance, and a larger share would only move it to the target.
+  const size_t mean_count = map.chunk_shards.size() / loads_.size();
+  const size_t max_target_count = mean_count + 1 + (mean_count / kTargetExcessDivisor);
+  std::vector<std::tuple<Duration, uint64_t, NodeId, ShardId>> candidates;
+  for (const RaftReplicaStatus& replica : reports.at(node).replicas) {
+    const ShardInfo* shard = map.FindShard(replica.shard);
+    if (replica.role != RaftRole::kLeader || shard == nullptr || !map.IsChunkShard(shard->id))
+      continue;
+    for (const NodeId target : GetBaseVoters(map, *shard)) {
+      const auto load = loads_.find(target);
+      const RaftFollowerStatus* follower = FindCurrentFollower(target, replica);
+      if (load == loads_.end() || follower == nullptr || follower->is_recovering ||
+          !shard->leaving_nodes.empty() || !HasSpareCapacity(target, now) ||
+          kCongestedWaitFactor * load->second.wait > wait ||
+          CountChunkLeaderships(reports.at(target)) >= max_target_count ||
+          LacksChunks(reports.at(target), shard->id)) {
+        continue;
+      }
+      candidates.emplace_back(load->second.wait, reports.at(target).CountLeaderships(), target,
+                              shard->id);
+    }
+  }
+  std::ranges::sort(candidates);
+  const size_t leadership_count = CountChunkLeaderships(reports.at(node));
+  const size_t max_count =
+      1 + (leadership_count / (wait >= kLongWait ? kLongWaitShedDivisor : kShedDivisor));
+  std::set<NodeId> targets;
+  std::set<ShardId> shards;
+  for (const auto& [target_wait, count, target, shard] : candidates) {
+    if (shards.size() == max_count) break;
+    if (targets.contains(target) || !shards.insert(shard).second) continue;
+    targets.insert(target);
+    moves.push_back({node, {shard, target}});
+  }
+  if (shards.empty()) return;
+  spdlog::info("uploads wait {} ms for {}, which gives up {} of its {} chunk leaderships",
+               wait / 1ms, map.GetNodeName(node), shards.size(), leadership_count);
+}
+
+void LeaderBalancer::ReturnLeaderships(const ShardMap& map, const NodeReports& reports,
+                                       TimePoint now, std::vector<LeaderMove>& moves) {
+  const std::set<ShardId> previous_shards = std::exchange(transferable_shards_, {});
+  std::set<NodeId> chunk_targets;
+  for (const ShardInfo* shard : map.ListShards()) {
+    const NodeReport* leader_report = FindLeaderReport(reports, shard->id);
+    const NodeId target = shard->nodes.front();
+    const auto preferred = reports.find(target);
+    if (leader_report == nullptr || preferred == reports.end() || !shard->leaving_nodes.empty() ||
+        map.HasNodeFlag(target, &NodeInfo::is_slow) || LacksChunks(preferred->second, shard->id)) {
+      continue;
+    }
+    // A recovering node cannot reach some voter, so it might lose the election in every round.
+    const RaftFollowerStatus* follower =
+        FindCurrentFollower(target, *leader_report->FindReplica(shard->id));
+    if (follower == nullptr || follower->is_recovering) continue;
+    const bool must_wait =
+        !previous_shards.contains(shard->id) ||
+        (map.IsChunkShard(shard->id) && now < congestion_time_ + kGradualReturnPeriod &&
+         (!HasSpareCapacity(target, now) || !chunk_targets.insert(target).second));
+    if (must_wait) {
+      transferable_shards_.insert(shard->id);
+    } else {
+      moves.push_back({leader_report->node, {shard->id, target}});
+    }
+  }
+}
+
+}  // namespace hivefs
