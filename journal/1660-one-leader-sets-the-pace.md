@@ -79,3 +79,7 @@ The latest files at 80% had been accepted within 0.4 s, all 32 MiB of them, by h
 
 Not built: the credit wait as evidence for a slow mark. A queue does not show that a node is much slower, a mark lasts 30 s, and the two gradual mechanisms act sooner.
 Nor can hosts avoid waiting for one leader: every file needs all of them, so a deeper pipeline only moves the wait into the lag.
+
+## Third question for separate machines
+
+Does a limit on the backlog of duplicates end the late files at 80%, and what rate does it cost? Only hundreds of mounts with real queues set that limit.

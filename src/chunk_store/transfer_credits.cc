@@ -16,6 +16,8 @@ namespace {
 
 constexpr int64_t kOverdueBytesPerFairByte = 3;
 constexpr Duration kSharedUseRetention = 1s;
+// A queue of fewer hosts is short enough, whatever their backlogs.
+constexpr size_t kMinFairRateHostCount = 16;
 constexpr Duration kWaitWindow = 1s;
 constexpr int64_t kGrantWeight = 1024;  // A DecayingSum is rounded down at each term.
 
@@ -64,6 +66,7 @@ struct TransferCredits::State {
   // The waits and the number of recently granted requests.
   DecayingSum recent_wait_ns ABSL_GUARDED_BY(mutex){kWaitWindow};
   DecayingSum recent_grants ABSL_GUARDED_BY(mutex){kWaitWindow};
+  DecayingSum granted_bytes_per_second ABSL_GUARDED_BY(mutex){1s};
   uint64_t virtual_time ABSL_GUARDED_BY(mutex) = 0;
   absl::flat_hash_map<std::string, uint64_t> host_finish_times ABSL_GUARDED_BY(mutex);
   std::map<std::string, Period> expedited_hosts ABSL_GUARDED_BY(mutex);
@@ -161,6 +164,13 @@ Duration TransferCredits::GetMeanWait() const {
                               state_->recent_grants.GetSum(now));
 }
 
+std::optional<uint64_t> TransferCredits::GetFairRate() const {
+  const MutexLock lock(state_->mutex);
+  const size_t host_count = state_->host_finish_times.size();  // Since the queue was last empty.
+  if (host_count < kMinFairRateHostCount) return std::nullopt;
+  return state_->granted_bytes_per_second.GetSum(GetTime()) / host_count;
+}
+
 void TransferCredits::SetProbeRound(uint64_t round) {
   const MutexLock lock(state_->mutex);
   state_->window.SetProbeRound(round, GetTime());
@@ -224,6 +234,7 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
       const TimePoint now = state->last_request_time;
       state->recent_wait_ns.AddTerm(std::max(now - waiter.request_time, Duration()).count(), now);
       state->recent_grants.AddTerm(kGrantWeight, now);
+      state->granted_bytes_per_second.AddTerm(waiter.byte_count, now);
       granted.push_back(state->TakeWaiter(next));
     }
     if (state->waiters.empty()) state->host_finish_times.clear();

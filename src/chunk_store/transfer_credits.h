@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "async/future.h"
@@ -34,6 +35,8 @@ class TransferCredits {
   void ExpediteHost(const std::string& host_name, Duration duration);
   // Of the requests that wait, and of those that were granted in about the last second.
   Duration GetMeanWait() const;
+  // The bytes per second that each waiting host gets. Returns nullopt unless many hosts wait.
+  std::optional<uint64_t> GetFairRate() const;
   // Permits granted bytes to wait for others, until the result is destroyed. Returns null if they
   // would idle over half of the window, or if no second host has asked for credits recently.
   TransferCredit TryDefer(uint64_t byte_count);

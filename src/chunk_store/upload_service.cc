@@ -94,6 +94,7 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
     co_await ResolveAbsentChunks(hashes, request.has_no_bytes, reply.answers);
   }
   HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
+  if (const auto rate = shard_.node.upload_credits.GetFairRate()) reply.fair_upload_rate = *rate;
   shard_.node.AddToCounter(&ChunkStoreCounters::offered_count, hashes.size());
   shard_.node.AddToCounter(&ChunkStoreCounters::duplicate_count,
                            std::ranges::count(reply.answers, OfferAnswer::kStored));

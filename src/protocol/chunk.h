@@ -72,6 +72,8 @@ enum class OfferAnswer : uint8_t {
 struct OfferReply {
   std::vector<OfferAnswer> answers;
   bool is_pool_full = false;  // Only the reserve for data that is already journaled remains.
+  // While many hosts wait for the node's upload credits: the bytes per second that each gets.
+  Extension<uint64_t> fair_upload_rate;
 };
 
 // A linearizable read on the leader, which revives condemned chunks.

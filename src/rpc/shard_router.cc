@@ -66,10 +66,10 @@ class CachingShardRouter final : public ShardRouter {
                                InterruptFlag interrupt,
                                std::function<BufferList()> encode_retry) override {
     Status last_error(ErrorCode::kTimeout, "no reply");
-    Task<Result<Buffer>> call =
-        method.is_any_replica
-            ? CallAnyReplica(shard, method, std::move(request), &last_error)
-            : CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt), std::move(encode_retry));
+    Task<Result<Buffer>> call = method.is_any_replica
+                                    ? CallAnyReplica(shard, method, std::move(request), &last_error)
+                                    : CallLeader(shard, method, std::move(request), &last_error,
+                                                 std::move(interrupt), std::move(encode_retry));
     if (deadline == kNoDeadline) co_return co_await call;
     if (auto reply = co_await AwaitUntil(deadline, std::move(call))) co_return *std::move(reply);
     co_return MakeError(ErrorCode::kTimeout, "{} on shard {} timed out: {}", method.name, shard,

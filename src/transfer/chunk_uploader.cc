@@ -13,6 +13,7 @@ constexpr int kMaxInFlightWaitCount = 3;
 // Uploading a batch of this size costs less than asking whether it is stored.
 constexpr uint64_t kMaxUnofferedBatchBytes = 16 * kKiB;
 constexpr Duration kFullPoolPollInterval = 250ms;
+constexpr Duration kFairRateRetention = 3s;
 
 OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
   OfferRequest request;
@@ -187,7 +188,19 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, O
                         shard, reply.answers.size(), request.chunks.size());
   }
   if (reply.is_pool_full) MarkShardFull(request.chunks.front().hash);
+  if (reply.fair_upload_rate) {
+    // Each batch has an equal part for every node, and so advances at the pace of the slowest.
+    const uint64_t rate = *reply.fair_upload_rate * router_.GetShardMap()->nodes.size();
+    if (rate <= GetFairRate().value_or(UINT64_MAX)) {
+      fair_rate_ = rate;
+      fair_rate_end_time_ = GetTime() + kFairRateRetention;
+    }
+  }
   co_return std::move(reply.answers);
+}
+
+std::optional<uint64_t> ChunkUploader::GetFairRate() const {
+  return GetTime() < fair_rate_end_time_ ? std::optional(fair_rate_) : std::nullopt;
 }
 
 void ChunkUploader::ExpediteReplay() {

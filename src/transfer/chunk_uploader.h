@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "async/task_scope.h"
@@ -61,6 +62,9 @@ class ChunkUploader {
   // replies, and cleared by polling in the background.
   bool IsPoolFull() const { return !full_shards_.empty(); }
   const ChunkUploadStatistics& GetStatistics() const { return statistics_; }
+  // The bytes per second at which a pool that many hosts saturate would store new data of this
+  // host, from the lowest OfferReply::fair_upload_rate of the last seconds.
+  std::optional<uint64_t> GetFairRate() const;
   void SetReplaying(bool is_replaying) { is_replaying_ = is_replaying; }
   // Call it repeatedly while a caller waits for the replay. See ExpediteReplayRequest.
   void ExpediteReplay();
@@ -79,6 +83,8 @@ class ChunkUploader {
   ChunkUploadStatistics statistics_;
   bool is_replaying_ = false;
   TimePoint next_expedite_time_ = TimePoint::min();
+  uint64_t fair_rate_ = 0;
+  TimePoint fair_rate_end_time_ = TimePoint::min();
   uint64_t prepare_epoch_ = 0;
   // A hash of each full shard, by the start of its range. Unlike an id, it outlasts a split.
   std::map<uint32_t, ChunkHash> full_shards_;

@@ -71,6 +71,7 @@ bool PushSession::AdmitsWrite(const ShardPipeline& shard, uint64_t file_backlog_
     }
   }
   throttle().SetBlockedBytes(blocked_bytes);
+  throttle().SetFairRate(pusher_.uploader().GetFairRate());
   return IsBlocked(shard) ? throttle().HasBufferSpace(file_backlog_bytes)
                           : throttle().AdmitsWrite(file_backlog_bytes, GetTime());
 }

@@ -27,6 +27,10 @@ constexpr int kPrepareLatencyRiseDivisor = 8;
 // Commits count only up to the write buffer's size plus the uploads of this window: the rate of
 // duplicates says nothing about how fast new data would drain.
 constexpr Duration kUploadWindow = 200ms;
+// In a pool that many hosts saturate, the write buffer's size gives way to the new bytes that this
+// host could store in this time. The minimum keeps duplicates, which need no credits, moving.
+constexpr Duration kFairDrainDuration = 3s;
+constexpr uint64_t kMinDuplicateBacklogBytes = 4 * kMiB;
 constexpr Duration kCommitWindow = 400ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
@@ -78,8 +82,13 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
 uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
   const uint64_t base_bytes = ScaleBytes(kBaseBacklogBytes, kOverloadLag,
                                          std::max(kOverloadLag, Duration(max_lag_ns_.GetSum(now))));
-  return base_bytes + std::min(weighted_committed_bytes_.GetSum(now),
-                               max_buffered_bytes_ + uploaded_bytes_.GetSum(now));
+  const uint64_t duplicate_bytes =
+      fair_rate_
+          ? std::max(kMinDuplicateBacklogBytes, ScaleBytes(*fair_rate_, kFairDrainDuration, 1s))
+          : UINT64_MAX;
+  return base_bytes +
+         std::min(weighted_committed_bytes_.GetSum(now),
+                  std::min(max_buffered_bytes_, duplicate_bytes) + uploaded_bytes_.GetSum(now));
 }
 
 uint64_t WriteThrottle::GetBatchBytes(TimePoint now) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/decaying_sum.h"
 
@@ -36,6 +37,8 @@ class WriteThrottle {
   void RecordDisconnection() { is_disconnected_ = true; }
   // Excludes the part of the backlog that waits for unavailable shards from the backlog limit.
   void SetBlockedBytes(uint64_t byte_count) { blocked_bytes_ = byte_count; }
+  // See ChunkUploader::GetFairRate.
+  void SetFairRate(std::optional<uint64_t> bytes_per_second) { fair_rate_ = bytes_per_second; }
 
   // Returns a guard that allows `byte_count` journaled bytes to stay in memory, or nullptr.
   std::shared_ptr<void> RetainMemory(uint64_t byte_count);
@@ -65,6 +68,7 @@ class WriteThrottle {
   uint64_t backlog_bytes_ = 0;   // Accepted and not committed.
   uint64_t excess_bytes_ = 0;    // Accepted since the backlog exceeded its limit.
   uint64_t blocked_bytes_ = 0;
+  std::optional<uint64_t> fair_rate_;
   const std::shared_ptr<uint64_t> retained_bytes_ = std::make_shared<uint64_t>();
   DecayingSum uploaded_bytes_;
   DecayingSum committed_bytes_;

@@ -118,6 +118,38 @@ TEST_F(UnequalNodesTest, EqualNodesKeepTheirRate) {
   EXPECT_GT(MeasureRate(10s), 0.8 * kEqualNodesRate);
 }
 
+class MixedWritersTest : public SaturatedPoolTest {
+ protected:
+  static constexpr uint32_t kHostCount = 28;
+  static constexpr uint32_t kDuplicateHostCount = 8;
+
+  MixedWritersTest() : SaturatedPoolTest(kHostCount) {}
+};
+
+TEST_F(MixedWritersTest, HostsThatChangeFromDuplicatesToNewDataHaveASmallBacklog) {
+  const Buffer library = Buffer::FromString(DrawBytes(generator_, 4 * kMiB));
+  CommitFile(0, "/library", std::string(library.view()));
+  const std::vector<TestFile> files = std::exchange(files_, {});
+  files_.assign(files.begin() + kDuplicateHostCount, files.end());
+  SetNodeRates(12 * kMiB);
+  StartWriters();
+  simulator_.RunFor(2s);
+  for (const TestFile file : std::span(files).first(kDuplicateHostCount)) {
+    tasks_.Spawn([&, file]() -> Task<> {
+      EXPECT_OK(co_await cluster_.hosts()[file.host_index].RunApplication(
+          [&](SimulatedMount& mount) -> Task<Status> {
+            for (int count = 0; count < 12; ++count)
+              HIVEFS_CO_TRY(co_await mount.WriteFile(fmt::format("/{}-{}", file.host_index, count),
+                                                     std::string(library.view())));
+            co_return co_await WriteUntilStopped(file.handle, {}, mount);
+          }));
+    });
+  }
+  files_ = files;
+  MeasureRate(16s);
+  EXPECT_LT(max_lag_ms_, 10'000);
+}
+
 // The load leaves the nodes' links idle most of the time.
 class WeakNodeTest : public SaturatedPoolTest {
  protected:
