@@ -80,7 +80,7 @@ Status ChunkShardContext::CheckMapHasCode() {
 }
 
 Extension<ChunkLayout> ChunkShardContext::GetLayout(const ChunkIndexEntry& entry) {
-  if (!map_) RefreshPlacement();
+  if (info_ == nullptr) RefreshPlacement();
   return GetChunkLayout(*map_, entry);
 }
 
