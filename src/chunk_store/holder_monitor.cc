@@ -21,9 +21,15 @@ size_t HolderMonitor::CountCompletePeers() {
 Task<> HolderMonitor::QueryPeersWhileNeeded() {
   while (GetTime() < demand_time_ + kConfirmationLifetime) {
     const std::shared_ptr<const ShardMap> map = shard_.GetShardMap();
-    const ConfirmCopiesRequest request{.map_version = map->version,
-                                       .applied_index = shard_.replica.GetAppliedIndex()};
-    for (const NodeId holder : GetHolderNodes(*map, *map->FindShard(shard_.id))) {
+    const ShardInfo& info = *map->FindShard(shard_.id);
+    std::vector<NodeId> holders = GetHolderNodes(*map, info);
+    ConfirmCopiesRequest request{.map_version = map->version};
+    if (includes_leaving_nodes_) {
+      holders.insert(holders.end(), info.leaving_nodes.begin(), info.leaving_nodes.end());
+    } else {
+      request.applied_index = shard_.replica.GetAppliedIndex();
+    }
+    for (const NodeId holder : holders) {
       if (holder != shard_.node.options.node)
         scope_.Spawn(QueryPeer(*map->FindNode(holder), request));
     }

@@ -8,6 +8,7 @@
 #include "chunk_store/chunk_store.h"
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
+#include "chunk_store/repair_order.h"
 #include "chunk_store/repair_space.h"
 #include "chunk_store/space_monitor.h"
 #include "chunk_store/table/run_directory.h"
@@ -70,6 +71,7 @@ class ChunkNodeContext {
   SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
+  RepairOrder repair_order;
   // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.
   std::atomic<uint64_t> slow_repair_batch_bytes = 0;
   // When this node last applied an entry whose bytes an extra voter had received in its place.

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "chunk_store/coding/record_repair.h"
+#include "chunk_store/holder_monitor.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
@@ -24,6 +25,8 @@ constexpr Duration kRepairReadTimeout = 20s;
 constexpr Duration kConfirmationCatchUpTimeout = 500ms;
 constexpr Duration kUrgentRetryTimeout = 15s;
 constexpr Duration kUrgentRetryInterval = 50ms;
+constexpr Duration kRepairOrderPollInterval = 20ms;
+constexpr Duration kSourceCountInterval = 250ms;
 
 uint64_t EstimateRepairBytes(const ChunkIndex& index) {
   const ChunkIndexSummary& summary = index.GetSummary();
@@ -232,17 +235,17 @@ Task<> ChunkRepairer::DrainRepairQueue() {
   std::optional<ChunkHash> cursor;
   const auto repair_batches = [&]() -> Task<> {
     while (shard_.copies.GetRepairCount() > 0 && write_status_.ok()) {
+      while (urgent_pass_count_ == 0 && shard_.node.repair_order.MustYield(source_count_))
+        co_await SleepFor(kRepairOrderPollInterval);
       co_await shard_.table.WaitForMemtableSpace();
       // Repaired bytes share their connections with the log. So a slow node takes all credits for
       // each batch, and an entry waits behind one short batch at most.
       ChunkNodeContext& node = shard_.node;
       const bool is_slow = NeedsShortBatches(node);
-      const Result<TransferCredit> credit = co_await node.repair_credits.Acquire(
-          {},
+      const Result<TransferCredit> credit = co_await AcquireCredit(
           is_slow ? node.options.memory_bytes
                   : std::min(kRepairBatchBytes,
-                             shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index)),
-          0);
+                             shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index)));
       const uint64_t batch_bytes =
           is_slow ? node.slow_repair_batch_bytes.load() : kRepairBatchBytes;
       std::vector<ChunkHash> hashes = shard_.copies.ListRepairs(
@@ -261,10 +264,33 @@ Task<> ChunkRepairer::DrainRepairQueue() {
       }
     }
   };
+  TaskScope tracking;
+  if (shard_.copies.GetRepairCount() > 0) tracking.Spawn(TrackSourceCount());
   std::vector<Task<>> tasks;
   while (tasks.size() < std::min(kConcurrentRepairCount, shard_.copies.GetRepairCount()))
     tasks.push_back(repair_batches());
   co_await AwaitAll(std::move(tasks));
+}
+
+Task<Result<TransferCredit>> ChunkRepairer::AcquireCredit(uint64_t byte_count) {
+  const auto wait = shard_.node.repair_order.BeginWait(source_count_);
+  co_return co_await shard_.node.repair_credits.Acquire({}, byte_count, 0);
+}
+
+Task<> ChunkRepairer::TrackSourceCount() {
+  const absl::Cleanup reset_count = [this] { source_count_.reset(); };
+  HolderMonitor sources(shard_, /*includes_leaving_nodes=*/true);
+  while (true) {
+    // Most passes end before this, and ask no peer.
+    co_await SleepFor(kSourceCountInterval);
+    if (shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index) <= kRepairBatchBytes) {
+      source_count_.reset();
+      continue;
+    }
+    sources.CountCompletePeers();  // Starts the queries.
+    co_await SleepFor(kSourceCountInterval);
+    source_count_ = sources.CountCompletePeers();
+  }
 }
 
 Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
@@ -290,8 +316,9 @@ Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   if (records.empty()) co_return;
   const uint64_t byte_count = co_await InstallRecords(std::move(records));
   reservation.reset();
-  if (urgent_pass_count_ == 0)
-    co_await SleepUntil(shard_.node.repair_limiter.ChargeBytes(byte_count));
+  if (urgent_pass_count_ != 0) co_return;
+  const auto wait = shard_.node.repair_order.BeginWait(source_count_);
+  co_await SleepUntil(shard_.node.repair_limiter.ChargeBytes(byte_count));
 }
 
 // Repair runs in hash order, so a damaged container would otherwise stay in use until the node had

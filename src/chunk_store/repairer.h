@@ -36,6 +36,8 @@ class ChunkRepairer {
   // Returns the last hash that it compared, or nullopt at the end.
   std::optional<ChunkHash> ReconcilePage(const std::optional<ChunkHash>& after_hash);
   Task<> DrainRepairQueue();
+  Task<Result<TransferCredit>> AcquireCredit(uint64_t byte_count);
+  Task<> TrackSourceCount();
   Task<> RepairChunks(std::vector<ChunkHash> hashes);
   // Dequeues and omits the chunks that need no bytes from a peer. Intact copies on a failed disk
   // are added to `records`.
@@ -54,6 +56,9 @@ class ChunkRepairer {
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
   // Of the running pass.
+  // The peers with all chunks. Absent if the queue is too short to delay another or to wait for
+  // one.
+  std::optional<size_t> source_count_;
   bool is_waiting_for_peer_ = false;
   uint64_t refused_bytes_ = 0;  // For lack of space.
   Status write_status_;

@@ -48,6 +48,7 @@ void ChunkPoolTest::StartNode(size_t index) {
   options.memory_bytes = options_.memory_bytes;
   options.index_memory_bytes = 32 * kKiB;
   options.capacity_bytes = options_.capacity_bytes;
+  options.repair_bytes_per_second = options_.repair_bytes_per_second;
   options.control = {.gc_interval = 1000h,
                      .dead_node_timeout = options_.dead_node_timeout,
                      .shard_split_bytes = 0};

@@ -21,6 +21,7 @@ struct ChunkPoolOptions {
   uint64_t memory_bytes = 64 * kMiB;
   Duration dead_node_timeout = 1h;
   std::optional<ErasureCode> erasure_code;
+  std::optional<uint64_t> repair_bytes_per_second;
 };
 
 using TestChunks = std::vector<EncodedChunk>;
