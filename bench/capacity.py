@@ -10,10 +10,13 @@ import contextlib
 import errno
 import itertools
 import json
+import os
 import random
 import statistics
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import (
@@ -110,6 +113,7 @@ def measure_growth(arguments: argparse.Namespace) -> Report:
         stored = pool.list_node_fields("stored_bytes")
         return {
             "seconds": round(seconds, 1),
+            "chunk_shard_count": len(pool.cluster.query_admin("shard", "list")["shards"]),
             "empty_node_count": stored.count(0),
             "fullest_to_mean": round(max(stored) / statistics.mean(stored), 3),
         }
@@ -149,22 +153,75 @@ def measure_mixed_disks(arguments: argparse.Namespace) -> Report:
     return {"mixed_mebibytes": mixed, "equal_mebibytes": equal, "ratio": round(mixed / equal, 3)}
 
 
+def time_transfers(pool: Pool, samples: list[tuple[float, float]], stop: threading.Event) -> None:
+    """Adds the start time and the duration of each write of a file and its read on host 1."""
+    while not stop.wait(0.005):
+        content, start_time = os.urandom(64 << 10), time.monotonic()
+        name = f"transfer-{len(samples)}"
+        (pool.cluster.get_mount(0) / name).write_bytes(content)
+        if (pool.cluster.get_mount(1) / name).read_bytes() != content:
+            raise SystemExit(f"{name} differs on the second mount")
+        samples.append((start_time, time.monotonic() - start_time))
+
+
 def measure_rebuild(arguments: argparse.Namespace) -> Report:
-    """Counts the nodes that receive the chunks of one of 12 nodes without racks."""
-    with start_pool(arguments, 12, "--dead-node-timeout=2s") as pool:
-        for _ in range(arguments.node_mebibytes):
+    """Kills one of 12 nodes without racks, whose shards have split for their size."""
+    with start_pool(arguments, 12, "--dead-node-timeout=5s") as pool:
+        pool.cluster.run_cluster_command("stop", "node-*")
+        for name in (f"node-{index}" for index in range(12)):
+            # A twentieth of a node, as the default is of a node of 40 TiB.
+            split_size = f"{arguments.node_mebibytes // 20}MiB"
+            pool.cluster.set_option(name, "node.shard_split_size", split_size)
+            pool.cluster.set_option(name, "node.repair_rate", arguments.repair_rate)
+        pool.cluster.run_cluster_command("start", "node-*")
+        for _ in range(2 * arguments.node_mebibytes):
             pool.write_file()
         pool.drain()
-        before = pool.list_node_fields("stored_bytes")
-        pool.cluster.run_cluster_command("kill", "node-0")
-        time.sleep(4)
-        while (status := pool.get_status())["under_replicated_chunk_count"]:
-            time.sleep(0.2)
-        after = [node.get("stored_bytes", 0) for node in status["nodes"]]
+        pool.cluster.query_admin("gc", "--wait")
+
+        samples: list[tuple[float, float]] = []
+        stop = threading.Event()
+
+        def poll_status(is_finished: Callable[[Report], bool]) -> float:
+            while not is_finished(pool.get_status()):
+                time.sleep(0.1)
+            return time.monotonic()
+
+        def compute_p99_ms(begin: float, end: float) -> float:
+            durations = [
+                seconds for start, seconds in samples if begin < start + seconds and start < end
+            ]
+            return round(1000 * statistics.quantiles(durations, n=100, method="inclusive")[98], 1)
+
+        before = pool.cluster.query_admin("shard", "list")["shards"]
+        with ThreadPoolExecutor(1) as executor:
+            transfers = executor.submit(time_transfers, pool, samples, stop)
+            try:
+                start_time = time.monotonic()
+                kill_time = poll_status(lambda _: time.monotonic() > start_time + 3)
+                pool.cluster.run_cluster_command("kill", "node-0")
+                rebuild_time = poll_status(lambda status: status["moving_shard_count"] > 0)
+                end_time = poll_status(lambda status: status["moving_shard_count"] == 0)
+            finally:
+                stop.set()
+            transfers.result()
+        after = pool.cluster.query_admin("shard", "list")["shards"]
+        receivers = {
+            holder
+            for old, new in zip(before, after, strict=True)
+            for holder in set(new["holders"]) - set(old["holders"])
+        }
+        report = {
+            "chunk_shard_count": len(after),
+            "receiver_count": len(receivers),
+            "seconds": round(end_time - rebuild_time, 1),
+            "healthy_p99_ms": compute_p99_ms(start_time, kill_time),
+            "rebuild_p99_ms": compute_p99_ms(rebuild_time, end_time),
+        }
         pool.cluster.run_cluster_command("start", "node-0")
         pool.cluster.wait_until_healthy()
         pool.cluster.query_admin("gc", "--wait")
-        return {"receiver_count": sum(new > old * 1.01 for old, new in zip(before, after))}
+        return report
 
 
 def measure_churn(arguments: argparse.Namespace) -> Report:
@@ -228,6 +285,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="parent of the clusters' directories")
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
     parser.add_argument("--node-mebibytes", type=int, default=200, help="node.capacity")
+    parser.add_argument("--repair-rate", help="node.repair_rate in the rebuild row")
     parser.add_argument("--churn-rate", type=float, default=1, help="in MiB/s")
     parser.add_argument("--churn-seconds", type=float, default=60)
     parser.add_argument("--small-pool-nodes", type=int, default=3)

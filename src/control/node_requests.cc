@@ -26,13 +26,20 @@ bool MayHoldUnindexedChunks(const ShardMap& map, ShardId shard, NodeId node,
          });
 }
 
-// False while the node of `report` may be cloning or counting a replica of `map`.
-bool HasFinishedSplits(const ShardMap& map, const NodeReport& report) {
+// A clone copies the queued rows of GC and repair, which pauses the shard for 0.3 s a million.
+constexpr uint64_t kMaxClonedRowCount = 2'000'000;
+
+// False while the node of `report` may be cloning or counting a replica of `map`, or would need
+// long to clone one.
+bool IsReadyForSplit(const ShardMap& map, const NodeReport& report) {
   return report.map_version == map.version &&
          std::ranges::all_of(map.chunk_shards, [&](const ShardInfo& shard) {
            if (std::ranges::count(shard.nodes, report.node) == 0) return true;
            const ChunkShardStatistics* statistics = report.FindChunkShard(shard.id);
-           return statistics != nullptr && !statistics->is_estimate;
+           return statistics != nullptr && !statistics->is_estimate &&
+                  statistics->condemned_count + statistics->repair_count -
+                          statistics->unrepairable_count <=
+                      kMaxClonedRowCount;
          });
 }
 
@@ -141,7 +148,7 @@ PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports
   for (const auto& [node, report] : reports) {
     conditions.live_nodes.insert(node);
     if (report.IsFirstDiskLow()) conditions.low_first_disk_nodes.insert(node);
-    if (!HasFinishedSplits(map, report)) conditions.splitting_nodes.insert(node);
+    if (!IsReadyForSplit(map, report)) conditions.splitting_nodes.insert(node);
     if (report.accepted_loss != AcceptedLossState::kNone) conditions.allows_splits = false;
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (replica.has_forked) conditions.allows_splits = false;
