@@ -11,6 +11,7 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kNearlyFullCompactionInterval = 200ms;
 constexpr Duration kEpochAfterLossTimeout = 3s;
 // A disk that fails this many checks in a row gets no more writes until the node restarts.
 constexpr int kMaxFailedCheckCount = 5;
@@ -91,10 +92,7 @@ class ChunkStoreImpl final : public ChunkStore {
         co_await SleepFor(kMaintenanceInterval);
         node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
         co_await compactor_.CheckpointContainers();
-        if (compaction_scope_.size() == 0) {
-          compaction_scope_.Spawn(
-              [this]() -> Task<> { std::ignore = co_await compactor_.RunPass(false); });
-        }
+        if (compaction_scope_.size() == 0) compaction_scope_.Spawn(RunCompactionPasses());
         if (node_.runs.IsRemovalDue())
           co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
       }
@@ -212,6 +210,15 @@ class ChunkStoreImpl final : public ChunkStore {
       if (outcome && !outcome->ok() && status.code() != ErrorCode::kNoSpace) status = *outcome;
     }
     co_return status;
+  }
+
+  // Runs one pass, and further ones while the node is nearly full.
+  Task<> RunCompactionPasses() {
+    while (true) {
+      std::ignore = co_await compactor_.RunPass(/*is_urgent=*/false);
+      if (!IsNearlyFull(node_.containers.GetSpace())) co_return;
+      co_await SleepFor(kNearlyFullCompactionInterval);
+    }
   }
 
   Task<> RunLossScans() {

@@ -15,9 +15,14 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 // After a loss of committed entries, every epoch is refused until a recount.
 constexpr uint64_t kMaxRefusalCount = 5;
-// While a node is nearly full, the pause between epochs is gc_interval / kLowSpacePauseDivisor.
+// While a node is nearly full, the pause between epochs is gc_interval divided by the first, or by
+// the second if the last epoch had work.
 constexpr int kLowSpacePauseDivisor = 60;
+constexpr int kBusyLowSpacePauseDivisor = 600;
 constexpr Duration kMinLowSpacePause = 1s;
+constexpr Duration kMinBusyLowSpacePause = 100ms;
+// A pass that waits for a silent host must not delay the epoch.
+constexpr Duration kEarlyReapTimeout = 200ms;
 
 struct ShardEpochs {
   uint64_t max_delivered_epoch = 0;  // Over all chunk shards, counting a partial delivery.
@@ -136,19 +141,29 @@ Task<Status> GcDriver::AwaitShardLeaders() {
 Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   constexpr Duration kMinInterval = 10ms;
   Duration epoch_duration{};
+  bool had_work = false;
   while (true) {
     // Pausing for `epoch_duration` keeps the additional epochs from taking over half of the time.
-    co_await PauseBetweenEpochs(std::max(interval, kMinInterval), epoch_duration);
+    co_await PauseBetweenEpochs(std::max(interval, kMinInterval), epoch_duration, had_work);
     const TimePoint start_time = GetTime();
+    if (const auto map = router_.GetShardMap();
+        is_space_low_() && map->GetLevels().node >= kLevel1) {
+      co_await CallShards(router_, map->metadata_shards, ReapOrphansRequest{.is_periodic = true},
+                          start_time + kEarlyReapTimeout);
+    }
     const Result<bool> has_work = co_await HasPendingWork();
     const bool is_requested = std::exchange(has_deferred_request_, false);
+    had_work = has_work.ok() && *has_work;
     if (is_requested || !has_work.ok() || *has_work) std::ignore = co_await RunFreshEpoch();
     epoch_duration = GetTime() - start_time;
   }
 }
 
-Task<> GcDriver::PauseBetweenEpochs(Duration interval, Duration min_pause) {
-  const Duration check_interval = std::max(interval / kLowSpacePauseDivisor, kMinLowSpacePause);
+Task<> GcDriver::PauseBetweenEpochs(Duration interval, Duration min_pause, bool had_work) {
+  const Duration check_interval =
+      had_work && is_space_low_()
+          ? std::max(interval / kBusyLowSpacePauseDivisor, kMinBusyLowSpacePause)
+          : std::max(interval / kLowSpacePauseDivisor, kMinLowSpacePause);
   for (Duration elapsed{}; elapsed < interval;) {
     const Duration duration = std::min(check_interval, interval - elapsed);
     co_await SleepFor(duration);

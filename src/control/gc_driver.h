@@ -32,7 +32,7 @@ class GcDriver {
  private:
   Task<> RequestPeriodicEpochs(Duration interval);
   // Sleeps for `interval`. While space is low, it returns earlier, but not before `min_pause`.
-  Task<> PauseBetweenEpochs(Duration interval, Duration min_pause);
+  Task<> PauseBetweenEpochs(Duration interval, Duration min_pause, bool had_work);
   Task<Result<bool>> HasPendingWork();
   // Returns an epoch whose seals all follow this call.
   uint64_t RequestEpoch();

@@ -22,6 +22,9 @@ struct ReferenceDelta {
 struct ReapOrphansRequest {
   static constexpr Method kMethod{"metadata.ReapOrphans", kAdminRoles};
   using Reply = EmptyReply;
+
+  // Only starts the next periodic pass early, if the number of hosts permits. Needs node level 1.
+  Extension<bool> is_periodic;
 };
 
 // Turns the outbox into the immutable run of `epoch`, and discards the previous run. Has no effect

@@ -34,15 +34,27 @@ Reaper::Reaper(const ShardContext& context, HostCaller& hosts) : context_(contex
 Task<> Reaper::RunPeriodically() {
   while (true) {
     co_await SleepFor(std::max<Duration>(kMinInterval, host_count_ * kIntervalPerHost));
-    const auto result = co_await RunPass(/*is_requested=*/false);
-    if (!result.ok()) {
-      spdlog::debug("shard {}: reaping failed: {}", context_.replica.GetShardId(),
-                    result.status().message());
-    }
+    co_await RunPeriodicPass();
   }
 }
 
-Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest /*request*/) {
+Task<> Reaper::RunPeriodicPass() {
+  next_early_pass_time_ = kNoDeadline;
+  const absl::Cleanup allow_next_pass = [this] {
+    next_early_pass_time_ = GetTime() + (host_count_ * kIntervalPerHost);
+  };
+  const auto result = co_await RunPass(/*is_requested=*/false);
+  if (!result.ok()) {
+    spdlog::debug("shard {}: reaping failed: {}", context_.replica.GetShardId(),
+                  result.status().message());
+  }
+}
+
+Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest request) {
+  if (request.is_periodic) {
+    if (GetTime() >= next_early_pass_time_) co_await RunPeriodicPass();
+    co_return EmptyReply{};
+  }
   while (true) {
     const bool is_complete = HIVEFS_CO_TRY(co_await RunPass(/*is_requested=*/true));
     if (is_complete) co_return EmptyReply{};

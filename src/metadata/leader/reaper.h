@@ -23,6 +23,7 @@ class Reaper {
   using HolderMap = std::map<InodeId, std::vector<JournalId>>;
 
   Task<> RunPeriodically();
+  Task<> RunPeriodicPass();
   // Sends the removals of QueueRepairs to their shards, and reports its other steps as a loss.
   Task<Status> SendRepairs();
   Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans, bool is_first_page);
@@ -38,6 +39,7 @@ class Reaper {
   const TimePoint start_time_ = GetTime();
   std::map<InodeId, TimePoint> postponement_start_times_;  // Of the last pass's orphans.
   size_t host_count_ = 0;
+  TimePoint next_early_pass_time_;
   std::map<JournalId, TimePoint> silence_start_times_;
   Semaphore mutex_{1};
   TaskScope scope_;
