@@ -75,9 +75,12 @@ def test_first_node_from_before_the_growth_joins_the_running_nodes(start_cluster
             for path in cluster.get_config_path("node-0").parent.glob(pattern):
                 path.unlink()
     cluster.start("node-0")
-    if is_reinstalled:  # It had the only replica of two chunk shards. No other needs a command.
+    if is_reinstalled:  # It had the only replica of some chunk shards. No other needs a command.
         wait_until(lambda: has_warning(cluster, "majority_lost"))
-        wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 2)
+        shards = cluster.query_admin("shard", "list")["shards"]
+        lost_count = sum(shard["holders"] == ["node-0"] for shard in shards)
+        assert 0 < lost_count < len(shards)
+        wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == lost_count)
         accept_loss(cluster, "node-0")
     assert_files_exist(cluster, paths)
     assert not any("both lead" in log for log in cluster.read_logs().values())
