@@ -200,8 +200,8 @@ def measure_rebuild(arguments: argparse.Namespace) -> Report:
                 start_time = time.monotonic()
                 kill_time = poll_status(lambda _: time.monotonic() > start_time + 3)
                 pool.cluster.run_cluster_command("kill", "node-0")
-                rebuild_time = poll_status(lambda status: status["moving_shard_count"] > 0)
-                end_time = poll_status(lambda status: status["moving_shard_count"] == 0)
+                rebuild_time = poll_status(lambda status: bool(status["moving_shard_count"]))
+                end_time = poll_status(lambda status: not status["moving_shard_count"])
             finally:
                 stop.set()
             transfers.result()
