@@ -6,6 +6,7 @@ cost-0, cost-100: bulk writes, and small files through the client library and a 
 many snapshots.
 delete: the rate at which the versions of removed snapshots are merged and dropped.
 diff: the rate of `snapshot diff` for removed and added files, and its time for one change.
+mirror: the first copy of small files and of a large one to a second pool, and an update.
 restore: reads and `cp -a` from a snapshot, and from the live tree.
 """
 
@@ -181,6 +182,36 @@ def measure_diff(cluster: LocalCluster, arguments: argparse.Namespace) -> Report
     return report
 
 
+def measure_mirror(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    report = {}
+    source_path = cluster.directory / "admin.toml"
+    image_path = cluster.get_mount(0) / "image"
+    with start_cluster(arguments.directory, "--hosts=1") as mirror:
+        mirror.run_cluster_command("stop", "host-0")
+
+        def time_command(name: str, command: str = "run") -> None:
+            run_command(HIVEFS, "drain", cluster.get_mount(0))
+            start_time = time.monotonic()
+            reply = mirror.query_admin("mirror", command, "--source", source_path)
+            report[f"{name}_ms"] = round(1000 * (time.monotonic() - start_time))
+            if command == "run":
+                report[f"{name}_copied_bytes"] = reply["copied_bytes"]
+
+        load_files(cluster, "write", "small", arguments.files, 4096)
+        time_command("small")
+        with open(image_path, "wb") as image:
+            for _ in range(arguments.large_mebibytes):
+                image.write(os.urandom(1 << 20))
+        time_command("large")
+        with open(image_path, "r+b") as image:
+            for offset in range(0, arguments.large_mebibytes << 20, 32 << 20):
+                os.pwrite(image.fileno(), os.urandom(1 << 20), offset)
+        time_command("update")
+        time_command("unchanged")
+        time_command("verify", "verify")
+    return report
+
+
 def measure_restore(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     writer, *readers = cluster.list_mounts()
     shutil.copytree(arguments.tree, writer / "tree", symlinks=True)
@@ -211,6 +242,7 @@ ROWS: dict[str, Callable[[LocalCluster, argparse.Namespace], Report]] = {
     "cost-100": lambda cluster, arguments: measure_cost(cluster, arguments, 100),
     "delete": measure_deletion,
     "diff": measure_diff,
+    "mirror": measure_mirror,
     "restore": measure_restore,
 }
 

@@ -71,7 +71,12 @@ Status RunInEnvironment(const Config& config,
 Status RunWithPool(const std::string& config_path,
                    const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
                    Duration connect_timeout, Status* minority_error) {
-  const Config config = HIVEFS_TRY(LoadConfig(config_path));
+  return RunWithPool(HIVEFS_TRY(LoadConfig(config_path)), main, connect_timeout, minority_error);
+}
+
+Status RunWithPool(const Config& config,
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
+                   Duration connect_timeout, Status* minority_error) {
   // A command reports unreachable nodes in its own output.
   if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
   return RunInEnvironment(config, [&](Environment& environment) -> Task<Status> {

@@ -34,6 +34,10 @@ Status RunWithPool(const std::string& config_path,
                    const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
                    Duration connect_timeout = kPoolConnectTimeout,
                    Status* minority_error = nullptr);
+Status RunWithPool(const Config& config,
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
+                   Duration connect_timeout = kPoolConnectTimeout,
+                   Status* minority_error = nullptr);
 
 // Forks; call it before any thread exists. Only the child returns. The parent exits with status 0
 // at the child's NotifyReady, or else with the child's status. The child keeps the standard streams

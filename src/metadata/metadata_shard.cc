@@ -72,6 +72,8 @@ class MetadataShard final : public StateMachine {
           InspectEntriesRequest, FindNamesRequest, GetLoggedLevelsRequest>();
     Serve<BeginCutRequest, CutRequest, EndCutRequest, DeleteVersionsRequest,
           ListShardSnapshotsRequest, AuditSnapshotsRequest>();
+    Serve<GetMirrorStateRequest, BeginImportRequest, SetMirrorStateRequest, PrepareImportRequest,
+          ImportRowsRequest, ListChangedRowsRequest, ReadTreeInodesRequest>();
     ServeCached<GetSnapshotInodeRequest, SnapshotLookupRequest, ReadSnapshotDirectoryRequest,
                 GetSnapshotExtentsRequest>();
     Serve<ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest,

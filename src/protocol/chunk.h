@@ -79,7 +79,7 @@ struct OfferReply {
 // A linearizable read on the leader, which revives condemned chunks.
 struct OfferRequest {
   static constexpr Method kMethod{.name = "chunk.Offer",
-                                  .allowed_roles = kWriterRoles,
+                                  .allowed_roles = kWriterRoles | kAdminRoles,
                                   .retries_on_slow_node = true,
                                   .is_grouped = true};
   using Reply = OfferReply;
@@ -116,7 +116,7 @@ struct UploadReply {
 // and with kNoSpace once the reserve is used up.
 struct UploadRequest {
   static constexpr Method kMethod{.name = "chunk.Upload",
-                                  .allowed_roles = kWriterRoles,
+                                  .allowed_roles = kWriterRoles | kAdminRoles,
                                   .channel = Channel::kBulk,
                                   .min_bulk_bytes = 20 * kKiB,
                                   .retries_on_slow_node = true,

@@ -16,6 +16,13 @@ struct SnapshotLink {
   uint32_t type = 0;  // The S_IFMT bits.
 };
 
+struct ChangedRows {
+  std::vector<SnapshotLink> removed_links;
+  std::vector<SnapshotLink> added_links;
+  std::vector<InodeId> inodes;  // Includes each changed or removed one, but may omit a new one.
+  std::string next_cursor;      // Empty at the end.
+};
+
 // What differs between two values of an inode. Its links, its change time, its owning host and the
 // boundaries of its chunks do not count.
 enum InodeDifference : uint8_t {

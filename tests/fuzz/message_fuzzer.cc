@@ -15,11 +15,11 @@
 #include "protocol/host_callbacks.h"
 #include "protocol/metadata.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/mirror.h"
 #include "protocol/project.h"
 #include "protocol/references.h"
 #include "protocol/shard_map.h"
 #include "protocol/snapshot_catalog.h"
-#include "protocol/snapshot_changes.h"
 #include "protocol/snapshot_cut.h"
 #include "raft/durable_state.h"
 #include "raft/replica_comparer.h"
@@ -71,7 +71,9 @@ constexpr auto kChecks = MakeChecks<
     BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
     SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest,
     ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest, VerifySnapshotLinksRequest,
-    AddDiskRequest, DrainDiskRequest, ListDisksRequest>();
+    BeginImportRequest, SetMirrorStateRequest, PrepareImportRequest, ImportRowsRequest,
+    ListChangedRowsRequest, ReadTreeInodesRequest, AddDiskRequest, DrainDiskRequest,
+    ListDisksRequest>();
 
 }  // namespace
 

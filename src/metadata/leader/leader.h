@@ -3,6 +3,7 @@
 #include "metadata/leader/audit_source.h"
 #include "metadata/leader/cut_service.h"
 #include "metadata/leader/executor.h"
+#include "metadata/leader/mirror_service.h"
 #include "metadata/leader/presence_monitor.h"
 #include "metadata/leader/project_service.h"
 #include "metadata/leader/read_service.h"
@@ -23,6 +24,7 @@ class Leader {
   template <typename Request>
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
     while (!is_started_) co_await started_.Wait();
+    if (context_.tables.mirror()) HIVEFS_CO_TRY(AdmitToMirror<Request>(caller.role));
     HIVEFS_CO_TRY(AdmitCaller(caller, GetClaimedJournal(request)));
     if constexpr (std::is_same_v<Request, ExecuteRequest>) {
       if (caller.role == Role::kReadOnlyHost) HIVEFS_CO_TRY(CheckReadOnlyRequest(request));
@@ -46,6 +48,8 @@ class Leader {
       co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (requires { cuts_.Handle(request); }) {
       co_return co_await cuts_.Handle(std::move(request));
+    } else if constexpr (requires { mirror_.Handle(request); }) {
+      co_return co_await mirror_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await RegisterMount({request, caller});
     } else if constexpr (std::is_same_v<Request, ListOtherMountsRequest>) {
@@ -99,6 +103,7 @@ class Leader {
   Rechunker rechunker_;
   AuditSource audit_source_;
   CutService cuts_{context_, executor_.coordinator()};
+  MirrorService mirror_{context_};
   TaskScope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "base/key.h"
+#include "metadata/state/near_key_scan.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -42,11 +43,9 @@ absl::btree_set<std::string> ListChangedKeys(ShardStore& store, const RowVersion
   return keys;
 }
 
-std::optional<SnapshotLink> FindSnapshotLink(RowVersions& versions, SnapshotNumber number,
-                                             std::string_view key) {
-  const std::optional<std::string> row = versions.FindRow(number, key);
-  if (!row) return std::nullopt;
-  StoredEntry entry = *Decode<StoredEntry>(*row);
+std::optional<SnapshotLink> DecodeSnapshotLink(std::string_view key, std::string_view value) {
+  if (value.empty()) return std::nullopt;
+  StoredEntry entry = *Decode<StoredEntry>(value);
   return SnapshotLink{{ParseKeyPart<uint64_t>(key, kFirstPartOffset)},
                       std::move(entry.name),
                       entry.inode,
@@ -85,42 +84,102 @@ Status CheckSameProjects(RowVersions& versions, SnapshotId earlier, SnapshotId l
   return {};
 }
 
-ListSnapshotChangesReply CompareSnapshots(ShardStore& store, RowVersions& versions,
-                                          const ListSnapshotChangesRequest& request) {
+ListSnapshotChangesReply SnapshotComparison::ListChanges(
+    const ListSnapshotChangesRequest& request) {
   ListSnapshotChangesReply reply;
   const SnapshotId later{request.snapshot.project, request.later_number};
-  absl::btree_set<std::string> keys =
-      ListChangedKeys(store, versions, request, kComparedRowCount + 1);
-  if (keys.size() > kComparedRowCount)
-    reply.next_cursor = keys.extract(std::prev(keys.end())).value();
-  for (const std::string& key : keys) {
-    if (key.front() == kEntryTag) {
-      auto removed = FindSnapshotLink(versions, request.snapshot.number, key);
-      auto added = FindSnapshotLink(versions, later.number, key);
-      if (removed && added && removed->inode == added->inode && removed->name == added->name)
-        continue;
-      if (removed) reply.removed_links.push_back(*std::move(removed));
-      if (added) reply.added_links.push_back(*std::move(added));
+  for (const ComparedRow& row : ReadChangedRows(request, reply.next_cursor)) {
+    if (row.key.front() == kEntryTag) {
+      CompareEntry(row, reply.removed_links, reply.added_links);
       continue;
     }
-    const InodeId id{ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
-    std::optional<Inode> inode = versions.FindInode(later, id);
+    std::optional<Inode> inode = versions_.DecodeInode(later, *row.later);
     if (!inode) continue;
-    const std::optional<Inode> earlier = versions.FindInode(request.snapshot, id);
+    const std::optional<Inode> earlier = versions_.DecodeInode(request.snapshot, *row.earlier);
     const uint8_t differences = earlier ? ComputeInodeDifferences(*earlier, *inode) : 0;
     if (differences == 0) continue;
-    SnapshotLink link{inode->parent, std::move(inode->name), id, inode->attributes.mode & S_IFMT};
-    const bool is_verified = inode->IsDirectory() || HasSnapshotLink(versions, later.number, link);
+    SnapshotLink link{inode->parent, std::move(inode->name), inode->id,
+                      inode->attributes.mode & S_IFMT};
+    const bool is_verified = inode->IsDirectory() || HasLink(later.number, link);
     reply.modified_inodes.push_back(
         {std::move(link), differences, inode->attributes.link_count, is_verified});
   }
   return reply;
 }
 
-bool HasSnapshotLink(RowVersions& versions, SnapshotNumber number, const SnapshotLink& link) {
-  const auto found = FindSnapshotLink(
-      versions, number, MakeKey(kEntryTag, link.directory, GetEntryCookie(link.name)));
+ChangedRows SnapshotComparison::ListChangedRows(const ListSnapshotChangesRequest& request) {
+  ChangedRows rows;
+  for (const ComparedRow& row : ReadChangedRows(request, rows.next_cursor)) {
+    if (row.key.front() == kEntryTag) {
+      CompareEntry(row, rows.removed_links, rows.added_links);
+    } else {
+      rows.inodes.push_back({ParseKeyPart<uint64_t>(row.key, kFirstPartOffset)});
+    }
+  }
+  return rows;
+}
+
+ChangedRows SnapshotComparison::ListAllLinks(SnapshotId snapshot, std::string_view cursor) {
+  const std::string begin = MakeKey(kEntryTag), end = GetPrefixEnd(begin);
+  if (cursor >= end) return {};
+  SnapshotRange range = versions_.ReadRange(
+      snapshot.number, std::max<std::string_view>(begin, cursor), end, kComparedRowCount);
+  ChangedRows rows{.next_cursor = range.end == end ? "" : std::move(range.end)};
+  InodeId directory;
+  bool has_directory = false;  // The range also has the live entries of omitted projects.
+  for (const auto& [key, value] : range.rows) {
+    SnapshotLink link = *DecodeSnapshotLink(key, value);
+    if (std::exchange(directory, link.directory) != link.directory)
+      has_directory = versions_.FindInode(snapshot, directory).has_value();
+    if (has_directory) rows.added_links.push_back(std::move(link));
+  }
+  return rows;
+}
+
+bool SnapshotComparison::HasLink(SnapshotNumber number, const SnapshotLink& link) {
+  const std::string key = MakeKey(kEntryTag, link.directory, GetEntryCookie(link.name));
+  const auto found = DecodeSnapshotLink(key, versions_.FindRow(number, key).value_or(""));
   return found && found->inode == link.inode && found->name == link.name;
+}
+
+std::vector<SnapshotComparison::ComparedRow> SnapshotComparison::ReadChangedRows(
+    const ListSnapshotChangesRequest& request, std::string& next_cursor) {
+  absl::btree_set<std::string> changed_keys =
+      ListChangedKeys(store_, versions_, request, kComparedRowCount + 1);
+  if (changed_keys.size() > kComparedRowCount)
+    next_cursor = changed_keys.extract(std::prev(changed_keys.end())).value();
+  const std::vector<std::string_view> keys(changed_keys.begin(), changed_keys.end());
+  std::vector<ComparedRow> rows(keys.size());
+  // As in RowVersions::FindRow, the first version from a snapshot on precedes the live row.
+  ScanNearKeys(store_, MakeKey(kVersionTag), keys,
+               [&](size_t index, std::string_view key, std::string_view value) {
+                 const SnapshotNumber number = GetVersionNumber(key);
+                 if (!rows[index].earlier && number >= request.snapshot.number)
+                   rows[index].earlier = value;
+                 if (!rows[index].later && number >= request.later_number)
+                   rows[index].later = value;
+               });
+  ScanNearKeys(store_, "", keys,
+               [&](size_t index, std::string_view /*key*/, std::string_view value) {
+                 if (!rows[index].later) rows[index].later = value;
+               });
+  for (size_t index = 0; index < rows.size(); ++index) {
+    ComparedRow& row = rows[index];
+    row.key = keys[index];
+    if (!row.later) row.later.emplace();
+    if (!row.earlier) row.earlier = row.later;  // Only a damaged store lacks an indexed version.
+  }
+  return rows;
+}
+
+void SnapshotComparison::CompareEntry(const ComparedRow& row,
+                                      std::vector<SnapshotLink>& removed_links,
+                                      std::vector<SnapshotLink>& added_links) {
+  auto removed = DecodeSnapshotLink(row.key, *row.earlier);
+  auto added = DecodeSnapshotLink(row.key, *row.later);
+  if (removed && added && removed->inode == added->inode && removed->name == added->name) return;
+  if (removed) removed_links.push_back(*std::move(removed));
+  if (added) added_links.push_back(*std::move(added));
 }
 
 }  // namespace hivefs::metadata

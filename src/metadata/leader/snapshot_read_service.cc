@@ -94,7 +94,7 @@ Task<Result<ListSnapshotChangesReply>> SnapshotReadService::Handle(
     const SnapshotId later{request.snapshot.project, request.later_number};
     HIVEFS_CO_TRY(CheckSameProjects(versions, request.snapshot, later));
   }
-  co_return CompareSnapshots(context_.replica.GetStore(), versions, request);
+  co_return SnapshotComparison(context_.replica.GetStore(), versions).ListChanges(request);
 }
 
 Task<Result<std::vector<SnapshotLink>>> SnapshotReadService::Handle(
@@ -111,10 +111,10 @@ Task<Result<std::vector<SnapshotLink>>> SnapshotReadService::Handle(
 Task<Result<std::vector<InodeId>>> SnapshotReadService::Handle(VerifySnapshotLinksRequest request) {
   HIVEFS_CO_TRY(CheckLocatedCount(request.links.size()));
   HIVEFS_CO_TRY(co_await CheckRetained(request.snapshot));
+  SnapshotComparison comparison(context_.replica.GetStore(), context_.tables.versions());
   std::vector<InodeId> inodes;
   for (const SnapshotLink& link : request.links) {
-    if (HasSnapshotLink(context_.tables.versions(), request.snapshot.number, link))
-      inodes.push_back(link.inode);
+    if (comparison.HasLink(request.snapshot.number, link)) inodes.push_back(link.inode);
   }
   co_return inodes;
 }

@@ -246,6 +246,11 @@ Result<bool> ApplyCommand(ShardState& state, const EndCutCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const DeleteSnapshotCommand& command);
 Result<bool> ApplyCommand(ShardState& state, const MergeVersionsCommand& command);
 
+// Mirrors (mirror_commands.cc).
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const SetMirrorStateRequest& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const ImportRowsRequest& command);
+
 using Command =
     std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
                  ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
@@ -253,6 +258,7 @@ using Command =
                  RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
                  RepairRequest, EndRepairCommand, MarkSharingCommand, AdvanceCountersCommand,
                  DropRetainedFilesRequest, SetLevelsCommand, BeginCutCommand, CutCommand,
-                 EndCutCommand, DeleteSnapshotCommand, MergeVersionsCommand>;
+                 EndCutCommand, DeleteSnapshotCommand, MergeVersionsCommand, SetMirrorStateRequest,
+                 ImportRowsRequest>;
 
 }  // namespace hivefs::metadata

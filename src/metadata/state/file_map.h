@@ -3,6 +3,8 @@
 // A file's extents, inline or in pages. Each extent is one reference to its chunk. The functions
 // that change a map update the given inode, which the caller then stores.
 
+#include <span>
+
 #include "metadata/state/tables.h"
 
 namespace hivefs::metadata {

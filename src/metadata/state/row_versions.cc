@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/key.h"
+#include "metadata/state/near_key_scan.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -140,20 +141,22 @@ bool RowVersions::ContinueDeletion(SnapshotId snapshot) {
   if (!position->second.is_deleting) return false;
   changed_snapshots_.insert(snapshot);
   const std::string prefix = MakeChangePrefix(snapshot);
-  std::vector<std::pair<std::string, ProjectId>> keys;
+  std::vector<MergedRow> rows;
   store_.Scan(prefix + position->second.next_merged_key, GetPrefixEnd(prefix),
               [&](std::string_view key, std::string_view value) {
-                keys.emplace_back(key.substr(prefix.size()), DecodeChangeProject(value));
-                return keys.size() <= kMaxMergedVersionCount;
+                const ProjectId project = DecodeChangeProject(value);
+                rows.push_back({std::string(key.substr(prefix.size())), project,
+                                FindPreviousRetained(project, snapshot.number)});
+                return rows.size() <= kMaxMergedVersionCount;
               });
+  ReadMergedRows(snapshot.number, rows);
   size_t run_count = 0;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const auto& [key, project] = keys[index];
+  for (size_t index = 0; index < rows.size(); ++index) {
     if (index == kMaxMergedVersionCount || run_count >= kMaxMergedRunCount) {
-      position->second.next_merged_key = key;
+      position->second.next_merged_key = rows[index].key;
       return false;
     }
-    run_count += MergeVersion(position, project, key);
+    run_count += MergeVersion(position, rows[index]);
   }
   snapshots_.erase(position);
   if (snapshot.project == kRootProject && omitted_projects_.erase(snapshot.number) > 0)
@@ -187,9 +190,12 @@ ProjectId RowVersions::FindVersionProject(std::string_view key, SnapshotNumber n
 }
 
 std::optional<Inode> RowVersions::FindInode(SnapshotId snapshot, InodeId id) {
-  const std::optional<std::string> row = FindRow(snapshot.number, MakeKey(kInodeTag, id));
-  if (!row) return std::nullopt;
-  Inode inode = *Decode<Inode>(*row);
+  return DecodeInode(snapshot, FindRow(snapshot.number, MakeKey(kInodeTag, id)).value_or(""));
+}
+
+std::optional<Inode> RowVersions::DecodeInode(SnapshotId snapshot, std::string_view row) const {
+  if (row.empty()) return std::nullopt;
+  Inode inode = *Decode<Inode>(row);
   if (!IsInSnapshot(inode, snapshots_.at(snapshot)) || !CoversProject(snapshot, inode.GetProject()))
     return std::nullopt;
   return inode;
@@ -289,39 +295,59 @@ void RowVersions::PrepareWrite(ProjectId project, std::string_view key, bool is_
   }
 }
 
-size_t RowVersions::MergeVersion(Position snapshot, ProjectId project, std::string_view key) {
-  const SnapshotNumber number = snapshot->first.number;
-  const std::optional<std::string> value = store_.Get(MakeVersionKey(key, number));
-  if (!value) {  // Only a damaged store has an index row without its version.
+void RowVersions::ReadMergedRows(SnapshotNumber number, std::vector<MergedRow>& rows) {
+  constexpr size_t kMaxBufferedValueBytes = 4 * kKiB;
+  std::vector<std::string_view> keys;
+  std::ranges::transform(rows, std::back_inserter(keys), &MergedRow::key);
+  ScanNearKeys(
+      store_, MakeKey(kVersionTag), keys,
+      [&](size_t index, std::string_view key, std::string_view value) {
+        MergedRow& row = rows[index];
+        const SnapshotNumber other = GetVersionNumber(key);
+        if (other == number) {
+          if (value.size() <= kMaxBufferedValueBytes) row.value = value;
+        } else if (row.previous != snapshots_.end() && other >= row.previous->first.number) {
+          row.has_earlier_version |= other < number;
+          row.has_version_after_previous |= other > row.previous->first.number;
+          row.is_absent_in_previous |= other == row.previous->first.number && value.empty();
+        }
+      });
+  std::vector<MergedRow*> absent_rows;
+  keys.clear();
+  for (MergedRow& row : rows) {
+    if (!row.has_earlier_version) row.is_absent_in_previous = row.value == "";
+    if (row.previous == snapshots_.end() || !row.is_absent_in_previous) continue;
+    absent_rows.push_back(&row);
+    keys.push_back(row.key);
+  }
+  ScanNearKeys(store_, "", keys,
+               [&](size_t index, std::string_view /*key*/, std::string_view /*value*/) {
+                 absent_rows[index]->is_live = true;
+               });
+}
+
+size_t RowVersions::MergeVersion(Position snapshot, MergedRow& row) {
+  const std::string& key = row.key;
+  if (!row.value) row.value = store_.Get(MakeVersionKey(key, snapshot->first.number));
+  if (!row.value) {  // Only a damaged store has an index row without its version.
     store_.Delete(MakeKey(MakeChangePrefix(snapshot->first), key));
     return 0;
   }
-  const size_t run_count = DeleteVersion(snapshot, key, *value);
-  const auto previous = FindPreviousRetained(project, number);
-  if (previous == snapshots_.end()) return run_count;
+  const std::string value = *std::move(row.value);
+  const size_t run_count = DeleteVersion(snapshot, key, value);
+  if (row.previous == snapshots_.end()) return run_count;
   if (key.front() == kInodeTag) {
-    if (IsInSnapshot(*Decode<Inode>(*value), previous->second))
-      PutVersion(previous, project, key, *value);
+    if (IsInSnapshot(*Decode<Inode>(value), row.previous->second))
+      PutVersion(row.previous, row.project, key, value);
     return run_count;
   }
-  if (!HasVersion(project, key, previous->first.number, number))
-    PutVersion(previous, project, key, *value);
-  DropRedundantVersion(previous, key);
+  // A snapshot that is kept for long would otherwise collect a version of each row that has existed
+  // only in later, deleted snapshots.
+  const bool is_redundant =
+      row.is_absent_in_previous && !row.is_live && !row.has_version_after_previous;
+  if (row.has_earlier_version && is_redundant) DeleteVersion(row.previous, key, "");
+  if (!row.has_earlier_version && !is_redundant) PutVersion(row.previous, row.project, key, value);
   return run_count;
-}
-
-// A snapshot that is kept for long would otherwise collect a version of each row that has existed
-// only in later, deleted snapshots.
-void RowVersions::DropRedundantVersion(Position snapshot, std::string_view key) {
-  const SnapshotNumber number = snapshot->first.number;
-  if (store_.Get(MakeVersionKey(key, number)) != "" || store_.Get(key)) return;
-  bool has_later_version = false;
-  store_.Scan(MakeVersionKey(key, {number.value + 1}), MakeVersionKey(key, kEndNumber),
-              [&](std::string_view /*version_key*/, std::string_view /*value*/) {
-                has_later_version = true;
-                return false;
-              });
-  if (!has_later_version) DeleteVersion(snapshot, key, "");
 }
 
 void RowVersions::PutVersion(Position snapshot, ProjectId project, std::string_view key,

@@ -98,6 +98,8 @@ class RowVersions {
   // These three read a retained snapshot. The first omits orphans, and the projects that it does
   // not cover.
   std::optional<Inode> FindInode(SnapshotId snapshot, InodeId id);
+  // The rest of FindInode, given the inode's row in `snapshot`, which is empty if it is absent.
+  std::optional<Inode> DecodeInode(SnapshotId snapshot, std::string_view row) const;
   // The other two take the keys of entries and extent pages.
   std::optional<std::string> FindRow(SnapshotNumber number, std::string_view key);
   // Reads a non-empty prefix of [begin, end), with work in proportion to `max_count`.
@@ -107,15 +109,29 @@ class RowVersions {
  private:
   using Position = std::map<SnapshotId, StoredSnapshot>::iterator;
 
+  // A row with a version in a snapshot that is being deleted.
+  struct MergedRow {
+    std::string key;
+    ProjectId project;
+    Position previous;                 // The previous retained snapshot of `project`, or end().
+    std::optional<std::string> value;  // Of that version, unless it is large.
+    // These concern the row's other versions from `previous` on.
+    bool has_earlier_version = false;
+    bool has_version_after_previous = false;
+    bool is_absent_in_previous =
+        false;             // After the merge, `previous` would have an absent version.
+    bool is_live = false;  // Only read if is_absent_in_previous.
+  };
+
   // Returns the newest retained snapshot before `end` that covers `project`, or end().
   Position FindPreviousRetained(ProjectId project, SnapshotNumber end);
   // True if the row `key` of `project` has a version with a number in [begin, end).
   bool HasVersion(ProjectId project, std::string_view key, SnapshotNumber begin,
                   SnapshotNumber end);
+  // Fills in the sorted `rows` of the deleted snapshot `number`.
+  void ReadMergedRows(SnapshotNumber number, std::vector<MergedRow>& rows);
   // Returns the number of extent runs in the version.
-  size_t MergeVersion(Position snapshot, ProjectId project, std::string_view key);
-  // Drops the version of `key` in `snapshot` if it is absent and the last, and the row is absent.
-  void DropRedundantVersion(Position snapshot, std::string_view key);
+  size_t MergeVersion(Position snapshot, MergedRow& row);
   void PutVersion(Position snapshot, ProjectId project, std::string_view key,
                   const std::string& value);
   size_t DeleteVersion(Position snapshot, std::string_view key, std::string_view value);

@@ -4,6 +4,7 @@
 
 #include "metadata/state/steps.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/mirror.h"
 #include "protocol/references.h"
 
 namespace hivefs::metadata {
@@ -76,6 +77,7 @@ struct ShardSummary {
   uint64_t data_loss_count = 0;
   Extension<uint64_t> version_offset;  // An inode's version is a log index plus this.
   Extension<FeatureLevels> levels;     // Only SetLevelsCommand changes them.
+  Extension<MirrorState> mirror;
 };
 
 struct StoredEntry {

@@ -47,6 +47,10 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command) {
   if (cut.number != command.number || cut.phase != CutPhase::kDraining) {
     return MakeCutConflict(cut, command.number);
   }
+  if (const auto& mirror = state.tables.mirror(); mirror && mirror->target) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "this mirror has a partial copy; finish it with `hivefs mirror run`");
+  }
   versions.SetCut({cut.number, CutPhase::kHolding, cut.is_violated});
   for (const ProjectId project : command.projects)
     versions.AddSnapshot({project, cut.number}, state.tables.GetVersion());

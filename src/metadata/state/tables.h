@@ -37,6 +37,7 @@ class Tables {
   // The logged levels, on which the effect of a command may depend.
   FeatureLevels levels() const { return summary_.levels.value_or(FeatureLevels{}); }
   void set_levels(FeatureLevels levels) { summary_.levels = levels; }
+  Extension<MirrorState>& mirror() { return summary_.mirror; }
   // Changes with each inode of the cache group, and so with a directory's entries.
   uint64_t GetGroupVersion(InodeId group) const { return group_versions_[GetVersionIndex(group)]; }
 
@@ -124,6 +125,10 @@ class Tables {
 
   // Returns the first of `count` new inode serials.
   uint64_t AllocateSerials(uint32_t count);
+  // Keeps AllocateSerials from returning the serial of `id`, which another pool has assigned.
+  void ReserveSerial(InodeId id) {
+    summary_.next_serial = std::max(summary_.next_serial, (id.value >> kInodeSlotBits) + 1);
+  }
   // Hosts and the entries of other shards may still use serials that lost log entries allocated.
   void SkipLostSerials(uint64_t data_loss_count);
   // Raises the next serial to `time` in milliseconds, and the version to it in microseconds. If

@@ -64,7 +64,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, SimulatedClusterOptions
                     .levels = options_.levels};
   layout.erasure_code = options_.erasure_code;
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    NodeInfo& node = layout.nodes.emplace_back(DescribeNode(index));
+    NodeInfo& node = layout.nodes.emplace_back(DescribeNode(index, options_.name_prefix));
     if (options_.rack_count != 0) node.rack = fmt::format("rack-{}", index % options_.rack_count);
   }
   ShardMap map = TakeValue(CreateInitialShardMap(layout));
@@ -91,14 +91,14 @@ SimulatedHost& SimulatedCluster::StartNewHost() {
   FilesystemOptions options = options_.host;
   options.connect_timeout = 24h;
   for (const SimulatedNode& node : nodes_) options.node_addresses.push_back(node.GetInfo().address);
-  SimulatedProcess& process =
-      simulator_.AddProcess(fmt::format("host-{}", hosts_.size()), {.role = Role::kHost});
+  SimulatedProcess& process = simulator_.AddProcess(
+      fmt::format("{}host-{}", options_.name_prefix, hosts_.size()), {.role = Role::kHost});
   hosts_.emplace_back(process, std::move(options)).Start();
   return hosts_.back();
 }
 
 SimulatedNode& SimulatedCluster::StartNewNode(const ShardMap& map) {
-  const std::string name = DescribeNode(nodes_.size()).name;
+  const std::string name = DescribeNode(nodes_.size(), options_.name_prefix).name;
   NodeOptions options = options_.node;
   options.id = TakeValue(map.GetNodeByName(name))->id;
   options.seed_map = map;
@@ -108,8 +108,8 @@ SimulatedNode& SimulatedCluster::StartNewNode(const ShardMap& map) {
 }
 
 // A name holds the node's id, because log messages mention ids.
-NodeInfo SimulatedCluster::DescribeNode(uint32_t index) {
-  const std::string name = fmt::format("node-{}", index + 1);
+NodeInfo SimulatedCluster::DescribeNode(uint32_t index, std::string_view name_prefix) {
+  const std::string name = fmt::format("{}node-{}", name_prefix, index + 1);
   return {.id = NodeId{index + 1}, .name = name, .address = name + ":7400"};
 }
 

@@ -83,6 +83,7 @@ struct SimulatedClusterOptions {
   // The cluster fills in ids and addresses.
   NodeOptions node{.data_directories = {"/data"}};
   FilesystemOptions host{.journal_path = "/journal", .journal_size = 2 * kMiB};
+  std::string name_prefix;  // Of all processes, so that a simulator can have several pools.
 };
 
 // Production nodes and hosts in a Simulator, whose driver has Role::kAdmin.
@@ -103,7 +104,7 @@ class SimulatedCluster {
   SimulatedHost& StartNewHost();
   // `map` lists DescribeNode(nodes().size()).
   SimulatedNode& StartNewNode(const ShardMap& map);
-  static NodeInfo DescribeNode(uint32_t index);
+  static NodeInfo DescribeNode(uint32_t index, std::string_view name_prefix = {});
 
  private:
   Simulator& simulator_;

@@ -7,7 +7,7 @@
 
 #include <cerrno>
 
-#include "simulation/workloads/snapshot_tree.h"
+#include "simulation/cluster/snapshot_tree.h"
 #include "simulation/workloads/workload.h"
 
 namespace hivefs {

@@ -1,4 +1,4 @@
-#include "simulation/workloads/snapshot_tree.h"
+#include "simulation/cluster/snapshot_tree.h"
 
 #include "async/wait.h"
 

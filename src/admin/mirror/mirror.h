@@ -1,0 +1,39 @@
+#pragma once
+
+// The operations of `hivefs mirror` (docs/administration/mirror.md). Each can be interrupted at any
+// point, and then be repeated.
+
+#include "admin/maintenance.h"
+#include "admin/mirror/mirror_writer.h"
+
+namespace hivefs {
+
+struct MirrorRunResult {
+  MirroredSnapshot snapshot;
+  std::vector<std::string> lacking_hosts;
+  MirrorProgress progress;
+  bool is_resumed = false;  // It has finished the copy of an earlier, interrupted run.
+};
+
+struct MirrorVerification {
+  MirroredSnapshot snapshot;
+  uint64_t link_count = 0;  // Of the source's snapshot.
+  bool have_equal_links = false;
+  std::set<InodeId> differing_inodes;
+};
+
+// Fails with kFailedPrecondition unless the pool is a mirror.
+Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror);
+// Makes an unused pool a mirror. Copies a new snapshot of `source` to it, or finishes an
+// interrupted copy. The mirror then keeps its newest `keep_count` copies.
+Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
+                                        ShardRouter& source, size_t keep_count,
+                                        StepCallback report_step);
+// Compares all metadata of the newest copy with its source, chunk hashes included.
+Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& source);
+// Makes the mirror an ordinary pool with the files of its newest copy, which it returns. Unless
+// `allows_empty`, it needs one.
+Task<Result<MirroredSnapshot>> PromoteMirror(Environment& environment, ShardRouter& mirror,
+                                             bool allows_empty);
+
+}  // namespace hivefs

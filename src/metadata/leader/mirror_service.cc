@@ -1,0 +1,74 @@
+#include "metadata/leader/mirror_service.h"
+
+#include "metadata/leader/snapshot_comparison.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+
+Task<Result<GetMirrorStateReply>> MirrorService::Handle(GetMirrorStateRequest /*request*/) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  GetMirrorStateReply reply{.epoch = context_.tables.GetJournal(kMirrorJournal).epoch};
+  if (context_.tables.mirror()) reply.state = *context_.tables.mirror();
+  co_return reply;
+}
+
+Task<Result<EmptyReply>> MirrorService::Handle(BeginImportRequest request) {
+  HIVEFS_CO_TRY(CheckNodeLevel(*context_.router.GetShardMap(), kLevel1, "a mirror"));
+  const MountId mount{kMirrorJournal, request.epoch};
+  const RegisterReply reply = HIVEFS_CO_TRY(
+      co_await context_.Propose(RegisterCommand{{mount, request.nonce}, {Role::kNode, "mirror"}}));
+  if (reply.outcome != RegisterOutcome::kRegistered) {
+    co_return MakeError(ErrorCode::kFenced, "shard {} has import epoch {}, and not {}",
+                        context_.replica.GetShardId(), reply.epoch, request.epoch);
+  }
+  HIVEFS_CO_TRY(
+      co_await context_.Propose(CommitRequest{.mount = mount, .release_earlier_prepares = true}));
+  co_return EmptyReply{};
+}
+
+Task<Result<PrepareReply>> MirrorService::Handle(PrepareImportRequest request) {
+  return context_.Propose(PrepareRequest{
+      {kMirrorJournal, request.epoch}, request.prepare_id, std::move(request.hashes)});
+}
+
+Task<Result<ChangedRows>> MirrorService::Handle(ListChangedRowsRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(CheckTree(request.earlier));
+  HIVEFS_CO_TRY(CheckTree(request.later));
+  SnapshotComparison comparison(context_.replica.GetStore(), context_.tables.versions());
+  if (request.earlier == kEmptyTree && request.later != kLiveTree)
+    co_return comparison.ListAllLinks({kRootProject, request.later}, request.cursor);
+  co_return comparison.ListChangedRows(
+      {{kRootProject, request.earlier}, request.later, std::move(request.cursor)});
+}
+
+Task<Result<std::vector<Inode>>> MirrorService::Handle(ReadTreeInodesRequest request) {
+  constexpr size_t kMaxXattrReplyBytes = 512 * kKiB;
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(CheckTree(request.tree));
+  request.inodes.resize(std::min(request.inodes.size(), kMaxLocatedInodeCount));
+  std::vector<Inode> inodes;
+  size_t xattr_bytes = 0;
+  for (const InodeId id : request.inodes) {
+    if (xattr_bytes > kMaxXattrReplyBytes) break;
+    std::optional<Inode> inode;
+    if (request.tree == kLiveTree) {
+      inode = context_.tables.FindInode(id);
+    } else if (request.tree != kEmptyTree) {
+      inode = context_.tables.versions().FindInode({kRootProject, request.tree}, id);
+    }
+    xattr_bytes += CountXattrBytes(inodes.emplace_back(std::move(inode).value_or(Inode{})).xattrs);
+  }
+  co_return inodes;
+}
+
+Status MirrorService::CheckTree(SnapshotNumber tree) const {
+  if (tree == kEmptyTree || tree == kLiveTree ||
+      context_.tables.versions().IsRetained({kRootProject, tree})) {
+    return {};
+  }
+  return MakeError(ErrorCode::kNotFound, "shard {} does not retain snapshot {}",
+                   context_.replica.GetShardId(), tree);
+}
+
+}  // namespace hivefs::metadata
