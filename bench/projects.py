@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures the cost of projects and quotas on local clusters, and prints one JSON object a row.
 
-cost-0: bulk writes and small files in plain directories.
-cost-N: the same inside a project, in a pool with N projects that all have a limit.
+cost: bulk writes and small files, alternately in a pool without projects, and inside a project of
+a second pool whose projects all have a limit.
 overshoot: how far a writer at full speed exceeds a limit.
 """
 
@@ -77,18 +77,21 @@ def measure_load(cluster: LocalCluster, arguments: argparse.Namespace, name: str
     }
 
 
-def measure_cost(cluster: LocalCluster, arguments: argparse.Namespace, count: int) -> Report:
-    report: Report = {}
-    if count == 0:
-        (cluster.get_mount(0) / "work").mkdir()
-    else:
-        report = create_projects(cluster, count)
-    cluster.query_admin("gc", "--wait")
-    start_seconds = get_node_cpu_seconds(cluster)
-    time.sleep(2)
-    report["idle_node_cores"] = round((get_node_cpu_seconds(cluster) - start_seconds) / 2, 3)
-    runs = [measure_load(cluster, arguments, "work") for _ in range(arguments.repeats)]
-    return report | {key: [run[key] for run in runs] for key in runs[0]}
+def measure_cost(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    report = create_projects(cluster, arguments.projects)
+    with start_cluster(arguments.directory, *arguments.cluster_flags) as plain_cluster:
+        (plain_cluster.get_mount(0) / "work").mkdir()
+        clusters = {"without": plain_cluster, "with": cluster}
+        for name, each in clusters.items():
+            each.query_admin("gc", "--wait")
+            start_seconds = get_node_cpu_seconds(each)
+            time.sleep(1)
+            report[f"idle_node_cores_{name}"] = round(get_node_cpu_seconds(each) - start_seconds, 2)
+        for _ in range(arguments.repeats):
+            for name, each in clusters.items():
+                for key, value in measure_load(each, arguments, "work").items():
+                    report.setdefault(f"{key}_{name}", []).append(value)
+    return dict(sorted(report.items()))
 
 
 def measure_overshoot(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
@@ -109,29 +112,29 @@ def measure_overshoot(cluster: LocalCluster, arguments: argparse.Namespace) -> R
     return {"overshoot_seconds": excess_seconds, "gb_per_second": rates}
 
 
+ROWS = {"cost": measure_cost, "overshoot": measure_overshoot}
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--rows", nargs="+", default=["cost-0", "cost-10000", "overshoot"])
+    parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
+    parser.add_argument("--projects", type=int, default=10000, help="in the cost row")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
-    parser.add_argument("--size", default="512MiB", help="bytes per stream in the cost rows")
+    parser.add_argument("--size", default="512MiB", help="bytes per stream in the cost row")
     parser.add_argument("--tree", type=Path, default=Path("/usr/include"), help="small files")
-    parser.add_argument("--repeats", type=int, default=3, help="runs in each row's pool")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each measurement")
     parser.add_argument("cluster_flags", nargs="*", help="of `cluster up`, after --")
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    flags = arguments.cluster_flags or ["--hosts=4", "--journal-size=256MiB"]
+    arguments.cluster_flags = arguments.cluster_flags or ["--hosts=4", "--journal-size=256MiB"]
     for row in arguments.rows:
-        with start_cluster(arguments.directory, *flags) as cluster:
-            if row == "overshoot":
-                report = measure_overshoot(cluster, arguments)
-            else:
-                report = measure_cost(cluster, arguments, int(row.removeprefix("cost-")))
-            print(json.dumps({"row": row} | report), flush=True)
+        with start_cluster(arguments.directory, *arguments.cluster_flags) as cluster:
+            print(json.dumps({"row": row} | ROWS[row](cluster, arguments)), flush=True)
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import pytest
 from harness.commands import run_command, wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
+from harness.stores import list_stored_rows, run_ldb
 
 # After one host has got EDQUOT, the others and the metadata shards can lag by this time.
 QUOTA_CACHE_LIFETIME = 0.75
@@ -235,3 +236,19 @@ def test_journal_is_replayed_or_exported_over_the_limit(start_cluster, is_evicte
     assert get_usage(cluster, "dragon") == (MIB if is_evicted else 5 * MIB, 3)
     assert not is_accepted((cluster.get_mount(0) / "dragon/new").touch)
     cluster.assert_consistent()
+
+
+def test_fsck_reports_a_usage_that_differs_from_the_inodes(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, hosts=1, metadata_shards=1, chunk_shards=1)
+    project_id = cluster.query_admin("project", "create", "dragon", "/dragon")["id"]
+    write_file(cluster.get_mount(0) / "dragon/file", b"content")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.assert_consistent()
+    cluster.down()
+    ((key, value),) = list_stored_rows(cluster, "node-0", b"u" + project_id.to_bytes(8))
+    run_ldb(cluster, "node-0", "put", key, value.replace(bytes([len(b"content")]), b"\x09"))
+    cluster.start("node-0")
+    report = cluster.query_admin("fsck", check=False)
+    assert report["namespace_errors"] == 1
+    assert "/dragon" in report["problems"][0]
+    assert "7 bytes in 2 inodes" in report["problems"][0] and "9 in 2" in report["problems"][0]

@@ -53,6 +53,7 @@ class ProjectPoolTest : public SimulationTest {
   std::vector<std::string> ListProjectNames() {
     std::vector<std::string> names;
     const ProjectList list = TakeValue(Await(ListProjects(router(), kNoDeadline)));
+    names.reserve(list.projects.size());
     for (const ListedProject& project : list.projects) names.push_back(project.report.info.name);
     return names;
   }
