@@ -27,3 +27,14 @@ CPU s/GB for 16 KiB records on one core of a busy Intel Xeon, with ipsec-mb limi
 |---|---|---|
 | Encrypt, from the cache; from memory | 0.28; 0.35 | 0.17; 0.16 |
 | Decrypt, to the cache; to memory | 0.32; 0.31 | 0.18; 0.17 |
+
+On the idle Zen 3 machine, one program with a temporary switch, in three alternating runs. Four mounts wrote 1 GiB each to three nodes, and read it.
+
+| | ipsec-mb | Ours |
+|---|---|---|
+| New data, node CPU s/GB | 7.29, 7.58, 7.41 | 6.80, 6.86, 6.75 |
+| The hosts' | 3.18, 3.22, 3.18 | 3.13, 3.16, 3.12 |
+| GB/s | 2.12, 2.08, 2.14 | 2.17, 2.21, 2.20 |
+| Cold reads, node CPU s/GB | 1.94, 1.96, 1.93 | 1.81, 1.74, 1.78 |
+
+The cipher fell to 1.1 s/GB in the profile. The nodes save 8%, and the rate gains only 4%.

@@ -29,3 +29,6 @@ The write buffers of a shard hold up to 8 MiB, and less on a node with many shar
 
 Three alternating pairs on four cores of a busy machine gave 87, 85 and 71 µs before, and 60, 54 and 58 after. `ReplaceExtents` is now 34% of the profile, and 20 of
 those points are the decoding and encoding of the page.
+
+On an idle machine, bf71878e cost 86, 80 and 91 µs, and the commit with these changes and that of 1680 cost 57, 55 and 60. That is 0.48 of the 119 µs of 0.3.0, so **the target is missed**.
+The image has 512 MiB; a larger one was not measured.

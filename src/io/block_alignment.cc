@@ -9,6 +9,13 @@
 
 namespace hivefs {
 
+bool IsOnTmpfs(int descriptor) {
+  struct statfs filesystem{};
+  struct stat attributes{};
+  return fstatfs(descriptor, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC &&
+         fstat(descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode);
+}
+
 size_t GetSegmentAlignment(int descriptor) {
   struct statx attributes{};
   if (statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
@@ -17,9 +24,7 @@ size_t GetSegmentAlignment(int descriptor) {
     return required <= kMinSegmentAlignment ? kMinSegmentAlignment : kDiskBlockSize;
   }
   // tmpfs reports no alignment, and needs none.
-  struct statfs filesystem{};
-  const bool is_tmpfs = fstatfs(descriptor, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
-  return is_tmpfs ? kMinSegmentAlignment : kDiskBlockSize;
+  return IsOnTmpfs(descriptor) ? kMinSegmentAlignment : kDiskBlockSize;
 }
 
 bool IsAligned(const Buffer& segment, size_t alignment) {

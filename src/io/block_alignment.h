@@ -9,6 +9,8 @@ namespace hivefs {
 // Most devices accept segments with this alignment within a write of whole blocks.
 inline constexpr size_t kMinSegmentAlignment = 512;
 
+// False for a block device, although its node is usually on devtmpfs.
+bool IsOnTmpfs(int descriptor);
 // Returns kMinSegmentAlignment if the open file accepts that alignment, and otherwise
 // kDiskBlockSize.
 size_t GetSegmentAlignment(int descriptor);

@@ -18,6 +18,11 @@
 namespace hivefs {
 namespace {
 
+// tmpfs waits for no device, but io_uring gives each of its transfers to a kernel thread. Up to
+// this size, the copy on the loop costs less than the two wakeups
+// (journal/1683-inline-tmpfs-io.md).
+constexpr size_t kMaxInlineTmpfsBytes = kMiB;
+
 // A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
 // the file, a full disk and an interruption apart. ECANCELED means that the kernel could not start
 // a worker thread.
@@ -55,6 +60,7 @@ class LinuxFile final : public File {
       : file_(std::move(file)),
         threads_(threads),
         use_io_ring_(use_io_ring),
+        copies_inline_(use_io_ring && IsOnTmpfs(file_->descriptor())),
         requires_alignment_(direct),
         is_direct_(direct && file_->EnableDirectIo()),
         segment_alignment_(is_direct_ ? GetSegmentAlignment(file_->descriptor()) : 0),
@@ -67,9 +73,9 @@ class LinuxFile final : public File {
       const auto size = std::exchange(file, nullptr)->Read(read.offset(), read.GetDestination());
       promise.SetValue(size.ok() ? Result<Buffer>(read.GetResult(*size)) : size.status());
     };
-    IoRing* ring = GetIoRing();
+    IoRing* ring = IsInlineSize(length) ? nullptr : GetIoRing();
     if (ring == nullptr) {
-      threads_.Post(std::move(read_on_thread));
+      RunBlockingTransfer(length, std::move(read_on_thread));
       return promise.GetFuture();
     }
     ring->StartRead(file_->descriptor(), read.offset(), read.GetDestination(),
@@ -174,7 +180,7 @@ class LinuxFile final : public File {
       promise.SetValue(std::move(status));
     };
     if (ring == nullptr) {
-      threads_.Post(std::move(write_on_thread));
+      RunBlockingTransfer(size, std::move(write_on_thread));
       return promise.GetFuture();
     }
     const std::span<const iovec> segments = vectors;
@@ -193,6 +199,16 @@ class LinuxFile final : public File {
     return promise.GetFuture();
   }
 
+  bool IsInlineSize(size_t size) const { return copies_inline_ && size <= kMaxInlineTmpfsBytes; }
+
+  void RunBlockingTransfer(size_t size, Callback transfer) {
+    if (IsInlineSize(size)) {
+      transfer();
+    } else {
+      threads_.Post(std::move(transfer));
+    }
+  }
+
   IoRing* GetIoRing() const {
     IoRing* ring = use_io_ring_ ? LinuxEventLoop::GetCurrent().GetIoRing() : nullptr;
     return ring != nullptr && ring->HasCapacity() ? ring : nullptr;
@@ -201,6 +217,7 @@ class LinuxFile final : public File {
   const std::shared_ptr<BlockingFile> file_;
   ThreadPool& threads_;
   const bool use_io_ring_;
+  const bool copies_inline_;  // Never with injected faults, whose delays would block the loop.
   const bool requires_alignment_;
   const bool is_direct_;
   const size_t segment_alignment_;  // 0 unless the file is direct.

@@ -1,5 +1,8 @@
 #include "io/linux_disk.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include "unit/io/linux_test.h"
 
 namespace hivefs {
@@ -38,6 +41,27 @@ TEST_P(LinuxDiskTest, ReadsUnalignedRangesUpToTheEnd) {
     EXPECT_TRUE(TakeValue(co_await file.Read(10001, 10)).empty());
     TakeValue(co_await file.Allocate(20000));
     EXPECT_EQ(TakeValue(co_await file.Read(10000, 20000)).view(), std::string(10000, '\0'));
+  });
+}
+
+using TmpfsDiskTest = LinuxTest;
+
+TEST_F(TmpfsDiskTest, SmallTmpfsTransfersNeedNoThread) {
+  const FileDescriptor memory_file(memfd_create("test", MFD_CLOEXEC));
+  BlockingDisk blocking_disk;
+  ThreadPool threads("test", 1);
+  RunOnLinux({}, [&](Environment&) -> Task<> {
+    const auto disk = CreateLinuxDisk(blocking_disk, threads, /*use_io_ring=*/true);
+    const auto file = TakeValue(co_await disk->OpenFile(
+        fmt::format("/proc/self/fd/{}", memory_file.get()), {.direct = true}));
+    const Buffer data = Buffer::FromString(GenerateBytes(3 * kMiB, 5));
+    TakeValue(co_await file->WriteAndSync(0, {data.Slice(0, 2 * kMiB)}));
+    threads.Stop();
+    TakeValue(co_await file->WriteAndSync(2 * kMiB, {data.Slice(2 * kMiB)}));
+    const Future<Result<Buffer>> read = file->Read(kMiB + 7, kMiB);
+    // The read has already happened.
+    EXPECT_EQ(ftruncate(memory_file.get(), 0), 0);
+    EXPECT_EQ(TakeValue(co_await read), data.Slice(kMiB + 7, kMiB));
   });
 }
 
