@@ -64,4 +64,4 @@ Profiles of new data on that machine before this change, in s/GB. Some stacks we
 - **768 shards.** The additional 4.3 s/GB belong to messages, and no function of ours exceeds 0.1. A host's batch gives a shard 1.2 to 1.5 chunks for each Offer and
   Upload. The two designs of journal 1325 are still unbuilt, and so is one handler for all of a node's shards.
 - **Duplicates.** On four busy cores, the handlers of all requests are 20% of the profile and applying the file's extents about 12%. The rest is spread over the transport. Each chunk
-  shard also asks its holders twice a second whether they are complete, which was a fifth of the requests; one query for each pair of nodes would do.
+  shard also asks its holders twice a second whether they are complete, which was a sixth of the requests; one query for each pair of nodes would do.
