@@ -39,5 +39,8 @@ Milliseconds, on the same busy machine. Warm figures are medians of 11 alternati
 | `find -size` of a directory of 20,000 files | | | | 453 | 425 | 636 |
 | Reading 256 MiB | | | | 268 | 247 | 308 |
 
+With 300,000 symlinks in one directory, `find -size` took 6.7 and 6.9 s cold and 0.6 s warm, in 190 MiB of the mount's memory. An ordinary mount took 40 s, and 30 s the second time (load 100 to 300).
+A cold Python start was 8 to 10% slower than on an ordinary mount in both of two single runs; its cause is not known.
+
 A warm compile sends no request: a test runs a program, a listing and a failing lookup while the mount process is stopped. Python 3.11 misses that target. It calls `isatty` for each file that it opens, 126 times here, and
-Linux sends each `ioctl` to the mount, also after `ENOSYS`. At a load of 280, where each wakeup is slow, Python took 1.3 times ext4's time, and the compile 1.04.
+Linux sends each `ioctl` to the mount, also after `ENOSYS`. At a load of 280, where each wakeup is slow, Python took 1.3 times ext4's time, and the compile 1.04. A third run gave 0.98 and 0.96, so only an idle machine can decide the target of 1.1 for Python.

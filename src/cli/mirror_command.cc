@@ -32,7 +32,7 @@ Status RunWithMirror(const MirrorArguments& arguments, MirrorAction action, Shar
   // Workers verify and compress the chunks.
   config.worker_thread_count =
       config.worker_thread_count.value_or(std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
-  const Status status =
+  Status status =
       RunWithPool(config, [&](Environment& environment, ShardRouter& mirror) -> Task<Status> {
         co_return co_await action({environment, mirror, source}, arguments);
       });
