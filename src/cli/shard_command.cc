@@ -1,6 +1,7 @@
 #include "admin/formatting.h"
 #include "admin/pool_status.h"
 #include "admin/upgrade.h"
+#include "async/wait.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
 #include "config/quantity.h"
