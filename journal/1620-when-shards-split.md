@@ -19,6 +19,22 @@ computation of the rack bound, and a pool that its racks limit never splits. It 
 | 4 of 12 nodes three times as large | 27 | 98.2% |
 | 24 grow to 96, new nodes twice as large | 226 | 98.0% |
 
+Measured by `bench/capacity.py` at the default shard counts, with 200 MiB nodes on tmpfs and four cores of a busy machine. The earlier figures are those of 1401.
+
+| Row | Before | After |
+|---|---|---|
+| Growth from 3 to 24 nodes: fullest node to mean | 1.41, with 6 empty nodes | 1.09 and 1.085, with 48 shards, in 27 s |
+| A 13th node joins a full pool: its share gained | 21% | 94% and 136% |
+| Four nodes three times as large: MiB until the first `ENOSPC`, to an equal pool's | 92% | 102% |
+| Nodes that receive a dead node's chunks, of 11, with `shard_split_size` at a twentieth of a node | 6 | 11 in both runs |
+| p99 of writing 64 KiB and reading it on another host: healthy, then during that rebuild | Not measured | 17.6 and 18.5 ms; 25.7 and 35.7 ms with 600 MiB nodes |
+
+Each node holds only some hundred chunks in the first row, so the hashes' variance explains most of its excess. In the second row 1% of the pool is 12% of a share, which is why two runs differ so much.
+The rebuild lasts only 0.6 s, so its p99 rests on few samples.
+
+**Open.** With two replicas and exactly three racks, 12 nodes use 67% of their disks, and with four racks 97%. A hash picks the two holders among three base voters, and the balancer replaces only a holder, within its rack.
+It would have to replace the third voter too, or replace a holder by a node that then is none.
+
 **Splits are permanent, but the control group can be restored.** Three options:
 
 | Option | Outcome |
