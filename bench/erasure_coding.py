@@ -6,12 +6,13 @@ Rates are in GB/s and CPU times in s/GB, except for random reads: reads/s and ms
 
 import argparse
 import contextlib
+import functools
 import json
 import mmap
 import os
 import random
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -144,6 +145,11 @@ def measure_uncached_index(workload: Workload) -> Report:
     return report
 
 
+def measure_limited_disks(workload: Workload, disk_rate: str) -> Report:
+    workload.cluster.run_cluster_command("disk-fault", "node-*", f"--write-rate={disk_rate}")
+    return {"writes": workload.measure_writes()}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profiles", nargs="+", default=["replicas", "4+2"], help="or any K+M")
@@ -154,9 +160,15 @@ def main() -> None:
     parser.add_argument(
         "--uncached-index", action="store_true", help="needs a --directory on a real disk"
     )
+    parser.add_argument("--disk-rate", help="only writes, with this limit on each node's disk")
     parser.add_argument("cluster_flags", nargs="*", help="after --: flags of `cluster up`")
     arguments = parser.parse_args()
-    measure = measure_uncached_index if arguments.uncached_index else measure_cached_index
+    measure: Callable[[Workload], Report] = measure_cached_index
+    if arguments.uncached_index:
+        measure = measure_uncached_index
+    elif arguments.disk_rate:
+        measure = functools.partial(measure_limited_disks, disk_rate=arguments.disk_rate)
+        arguments.cluster_flags.append("--fault-injection")
     for profile in arguments.profiles:
         flags = ["--nodes=12", f"--hosts={HOST_COUNT}", "--journal-size=300MiB"]
         flags += ["--dead-node-timeout=1h", *arguments.cluster_flags]

@@ -131,6 +131,8 @@ class ChunkStoreImpl final : public ChunkStore {
         .unwritable_directories = node_.containers.ListUnwritableDirectories(),
         .is_first_disk_low = space.first_disk_level == FirstDiskLevel::kReserveOnly,
         .upload_wait_ms = node_.upload_credits.GetMeanWait() / 1ms};
+    if (auto nodes = node_.member_delays.ListDelayingMembers(GetTime()); !nodes.empty())
+      statistics.delaying_members = std::move(nodes);
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
       statistics.stored_bytes += shard->stored_bytes;

@@ -6,6 +6,7 @@
 #include "async/wait.h"
 #include "base/mutex.h"
 #include "chunk_store/chunk_store.h"
+#include "chunk_store/coding/member_delays.h"
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
 #include "chunk_store/repair_order.h"
@@ -70,6 +71,7 @@ class ChunkNodeContext {
   NodeReadCache cache{options.memory_bytes / 4};
   SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};
+  MemberDelays member_delays;
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
   RepairOrder repair_order;
   // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.

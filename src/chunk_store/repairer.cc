@@ -447,6 +447,7 @@ Task<uint64_t> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> record
         is_waiting_for_peer_ = true;  // The layout or the position has changed meanwhile.
         continue;
       }
+      if (shard_.is_coded) shard_.node.cache.EraseChunk(hash);  // It may have another fragment.
       shard_.copies.PutLocation(hash, appended->locations[index]);
       byte_count += records[index].chunk.bytes.size();
     }

@@ -141,12 +141,14 @@ void AddDiskFaultCommand(CLI::App& cluster) {
   struct Arguments {
     DiskFaults faults;
     std::optional<uint64_t> capacity_bytes;
+    std::optional<uint64_t> written_bytes_per_second;
     uint64_t seed = 0;
   };
   const auto arguments = std::make_shared<Arguments>();
   const auto update = [arguments](const ClusterTarget& target, FaultSettings& settings) {
     settings.disk = arguments->faults;
     settings.disk.capacity_bytes = arguments->capacity_bytes.value_or(0);
+    settings.disk.written_bytes_per_second = arguments->written_bytes_per_second.value_or(0);
     settings.disk.data_directory = target.GetStateDirectory();
     settings.seed = DeriveSeed(arguments->seed, target);
   };
@@ -165,6 +167,8 @@ void AddDiskFaultCommand(CLI::App& cluster) {
   add_probability("--bit-flip", faults.bit_flip_probability, "a write stores one inverted bit");
   command.add_option("--path", faults.path_substring, "Affect only paths that contain this text");
   AddSizeOption(command, "--capacity", arguments->capacity_bytes, "The apparent size of the disk");
+  AddSizeOption(command, "--write-rate", arguments->written_bytes_per_second,
+                "The bytes that the disk writes in a second");
   command.add_option("--seed", arguments->seed, "Selects the affected operations");
 }
 

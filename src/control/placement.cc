@@ -64,6 +64,10 @@ ShardMap EvacuateNodes(ShardMap map, const PlacementConditions& conditions) {
     Placer placer(map, shards, ListCandidates(map, conditions), conditions);
     EvacuateShards(map, shards, conditions, placer);
     if (!map.IsChunkShard(shards.front().id)) continue;
+    for (ShardInfo& shard : shards) {
+      if (!conditions.available_shards.contains(shard.id)) continue;
+      for (const NodeId node : conditions.long_slow_nodes) placer.RelieveSlowMember(shard, node);
+    }
     for (const bool is_repairing : {true, false}) {
       for (ShardInfo& shard : shards) {
         if (conditions.available_shards.contains(shard.id))

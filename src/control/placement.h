@@ -16,6 +16,7 @@ struct PlacementConditions {
   std::set<NodeId> dead_nodes;  // A node that is silent only briefly is in neither set.
   // These have no space for metadata, and receive no replica. `space` limits the holders of chunks.
   std::set<NodeId> low_first_disk_nodes;
+  std::set<NodeId> long_slow_nodes;     // See LongSlowNodes. They receive no chunk replica.
   std::set<ShardId> available_shards;   // Those with a leader; only these can change membership.
   bool has_growing_shards = false;      // See CountGrowingShards.
   std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.

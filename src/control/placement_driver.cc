@@ -189,6 +189,7 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   stop_marks_.BeginPoll();
   reports_ = co_await PollNodes();
+  slow_nodes_.ReportDelayingMembers(ListDelayingMembers(reports_));
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   const size_t chunk_shard_count = router_.GetShardMap()->chunk_shards.size();
   HIVEFS_CO_TRY(co_await AdoptReportedSplits());
@@ -272,6 +273,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
         return !report.second.IsFirstDiskLow() && space.HasSpaceForAnyShard(report.first);
       });
   const SplitTriggers triggers = GetSplitTriggers(map, space, shard_split_bytes_);
+  if (long_slow_nodes_.UpdateNodes(map, GetTime())) settled_map_version_ = 0;
   if (std::exchange(split_triggers_, triggers) != triggers) settled_map_version_ = 0;
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
       settled_map_version_ == map.version && blocked_moves_.empty()) {
@@ -381,6 +383,7 @@ PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
   PlacementConditions conditions = GetReportedConditions(map, reports_);
   conditions.blocked_move_count = blocked_moves_.size();
+  conditions.long_slow_nodes = long_slow_nodes_.nodes();
   conditions.shard_split_bytes = shard_split_bytes_;
   if (state_.loss_progress().state != AcceptedLossState::kNone) conditions.allows_splits = false;
   for (const auto& [node, start_time] : silence_start_times_) {

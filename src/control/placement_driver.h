@@ -9,6 +9,7 @@
 #include "control/control_options.h"
 #include "control/control_state.h"
 #include "control/leader_balancer.h"
+#include "control/long_slow_nodes.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "control/slow_node_detector.h"
@@ -67,6 +68,7 @@ class PlacementDriver {
   const Duration dead_node_timeout_;
   const uint64_t shard_split_bytes_;
   StopMarks stop_marks_;
+  LongSlowNodes long_slow_nodes_{dead_node_timeout_};
   CapacityTracker capacities_;
   LeaderBalancer leaders_;
   NodeReports reports_;  // Of the last round.

@@ -55,13 +55,15 @@ Placer::Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId
     : map_(map),
       shards_(shards),
       candidates_(std::move(candidates)),
-      low_first_disk_nodes_(conditions.low_first_disk_nodes),
+      excluded_targets_(conditions.low_first_disk_nodes),
       max_move_count_(conditions.max_move_count_per_node),
       voter_count_(SelectVoterCount(map, shards.front(), candidates_)),
       max_base_count_(GetMaxBaseVoterCount(map, shards.front())),
       max_base_count_per_rack_(shards.front().positions ? map.erasure_code->parity_count : 1),
       is_weighted_(map.IsChunkShard(shards.front().id)),
       space_(conditions.space) {
+  if (shards.front().positions)
+    excluded_targets_.insert(conditions.long_slow_nodes.begin(), conditions.long_slow_nodes.end());
   std::map<std::string, NodeId> first_nodes;
   for (const NodeInfo& node : map.nodes) {
     racks_[node.id] =
@@ -146,6 +148,15 @@ void Placer::RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
   }
 }
 
+void Placer::RelieveSlowMember(ShardInfo& shard, NodeId source) {
+  if (!Contains(shard.nodes, source) || !shard.leaving_nodes.empty() || !HasOnlyCandidates(shard))
+    return;
+  const size_t index = FindVoterIndex(shard, source);
+  const NodeId target = SelectNode(shard, index);
+  if (target && GetRackCost(shard, index, target) <= GetRackCost(shard, index, source))
+    MoveReplica(shard, source, target);
+}
+
 bool Placer::StartRebalanceMove(bool only_for_racks) {
   std::tuple<int64_t, int64_t, bool> best_gain{0, 1, true};
   std::tuple<ShardInfo*, NodeId, NodeId> best_move;
@@ -193,7 +204,7 @@ double Placer::GetHolderLoad(NodeId node, int64_t added_prefix_count) const {
 
 bool Placer::CanSucceedHolder(const ShardInfo& shard, NodeId source, NodeId target) const {
   const size_t index = FindVoterIndex(shard, source);
-  if (Contains(GetBaseVoters(map_, shard), target) || low_first_disk_nodes_.contains(target) ||
+  if (Contains(GetBaseVoters(map_, shard), target) || excluded_targets_.contains(target) ||
       GetRackCost(shard, index, target) > GetRackCost(shard, index, source) ||
       (!Contains(shard.nodes, target) &&
        CountExcessVoters(shard, target, source) > CountExcessVoters(shard, source, source))) {
@@ -286,7 +297,7 @@ NodeId Placer::SelectNode(const ShardInfo& shard, size_t index, double margin) {
   const auto peers = IsBaseIndex(index) ? GetBaseVoters(map_, shard) : std::span(shard.nodes);
   std::vector<std::tuple<int64_t, int64_t, double, int64_t, NodeId>> costs;
   for (const NodeId node : candidates_) {
-    if (Contains(peers, node) || low_first_disk_nodes_.contains(node) ||
+    if (Contains(peers, node) || excluded_targets_.contains(node) ||
         (IsBaseIndex(index) ? !space_.HasSpace(node, shard.id, margin)
                             : Contains(shard.leaving_nodes, node))) {
       continue;

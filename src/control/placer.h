@@ -33,6 +33,8 @@ class Placer {
   // `is_repairing` selects the replicas that lack chunks. Only these may add to a rack, because a
   // missing copy is worse than one in a shared rack.
   void RelieveOverfullHolder(ShardInfo& shard, bool is_repairing);
+  // Moves the replica of `source`, if `shard` has no other fault and that worsens no rack.
+  void RelieveSlowMember(ShardInfo& shard, NodeId source);
   // Starts the move that best separates the replicas of a rack, or else best evens out the counts
   // of replicas. The holders of a weighted placement are left to the balancer. Returns false if no
   // move helps.
@@ -77,7 +79,7 @@ class Placer {
   const ShardMap& map_;
   const std::span<ShardInfo> shards_;
   const std::set<NodeId> candidates_;
-  const std::set<NodeId> low_first_disk_nodes_;
+  std::set<NodeId> excluded_targets_;  // These keep their replicas, but receive none.
   const uint32_t max_move_count_;
   const size_t voter_count_;
   const size_t max_base_count_;

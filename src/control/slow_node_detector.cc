@@ -72,6 +72,11 @@ SlowNodeDetector::SlowNodeDetector(ShardRouter& router, std::function<void()> on
   tasks_.Spawn(RunRounds());
 }
 
+void SlowNodeDetector::ReportDelayingMembers(std::set<NodeId> nodes) {
+  std::erase_if(delaying_members_, [this](NodeId node) { return !IsSlow(node); });
+  delaying_members_.merge(nodes);
+}
+
 Task<> SlowNodeDetector::RunRounds() {
   for (TimePoint start_time = GetTime();;) {
     co_await SleepUntil(start_time + kRoundInterval);
@@ -111,8 +116,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     verdicts[node].has_stalled =
         latency >= kMinStallDuration && (is_outlier || has_independent_probers);
     verdicts[node].has_usual_latency = !is_outlier;
-    const bool is_suspect =
-        IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
+    const bool is_suspect = IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod)
+                                         : is_outlier || delaying_members_.contains(node);
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
     verdicts[node].fails_routine_probe = is_outlier && latency >= kMinSlowLatency;
     // The stall that delays a probe can also delay the reply that reports it beyond this round.
@@ -159,10 +164,13 @@ Task<std::set<NodeId>> SlowNodeDetector::ConfirmSuspects(const ShardMap& map,
     if (!reference_latency) break;
     for (const auto& [node, latency] : latencies) {
       const int factor = IsSlow(node) ? kMarkedNodeFactor : kSlowNodeFactor;
-      if (latency >= std::max(kMinSlowLatency, factor * reference_latency.mapped())) {
+      // Each batch waits for all members, so a smaller delay already limits the pool's rate.
+      const bool is_delaying = delaying_members_.contains(node);
+      const Duration min_latency = is_delaying ? kMinLastingDelay : kMinSlowLatency;
+      if (latency >= std::max(min_latency, factor * reference_latency.mapped())) {
         slow_nodes.insert(node);
       } else if (latency < kMinSlowLatency && size < kMaxProbeBytes &&
-                 (IsSlow(node) || latency >= ScaleMinSlowLatency(size))) {
+                 (IsSlow(node) || is_delaying || latency >= ScaleMinSlowLatency(size))) {
         suspects.insert(node);
       } else {
         next_confirmation_times_[node] = GetTime() + kConfirmationInterval;

@@ -17,6 +17,9 @@ class SlowNodeDetector {
   SlowNodeDetector(ShardRouter& router, std::function<void()> on_mark);
 
   bool IsSlow(NodeId node) const { return marks_.IsMarked(node, GetTime()); }
+  // The leaders of erasure-coded shards wait for `nodes`. These get the larger probes, with a lower
+  // threshold, until they are neither reported nor marked.
+  void ReportDelayingMembers(std::set<NodeId> nodes);
 
  private:
   using NodeDurations = std::map<NodeId, Duration>;
@@ -39,6 +42,7 @@ class SlowNodeDetector {
   std::set<NodeId> silent_nodes_;  // They did not answer their last ProbePeersRequest.
   NodeDurations timer_stalls_;     // Reported since the end of the previous round.
   NodeDurations previous_timer_stalls_;
+  std::set<NodeId> delaying_members_;
   std::map<NodeId, TimePoint> next_confirmation_times_;
   std::map<NodeId, int> delay_scores_;
   TaskScope tasks_;

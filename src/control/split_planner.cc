@@ -53,7 +53,7 @@ bool IsSplittable(const ShardInfo& shard, const PlacementConditions& conditions)
 
 std::optional<ShardId> SelectSplitForBalance(ShardMap map, const PlacementConditions& conditions) {
   if (map.chunk_shards.size() >= GetShardLimit(map, kMaxShardsPerNodeForBalance) ||
-      CountMovingShards(map) != 0) {
+      CountMovingShards(map) != 0 || !conditions.long_slow_nodes.empty()) {
     return std::nullopt;
   }
   // A node that has just left the map may still be live.

@@ -24,7 +24,7 @@ struct LinkFault {
 };
 
 struct DiskFaults {
-  // Restricts the probabilities below to the paths that contain this text.
+  // Restricts the probabilities and the rate below to the paths that contain this text.
   std::string path_substring;
   double read_error_probability = 0;   // EIO.
   double write_error_probability = 0;  // EIO.
@@ -34,6 +34,7 @@ struct DiskFaults {
   // The size that the disk appears to have, for the files under `data_directory`. 0 is unlimited.
   uint64_t capacity_bytes = 0;
   std::string data_directory;
+  uint64_t written_bytes_per_second = 0;  // For all matching paths together. 0 is unlimited.
 };
 
 struct FaultSettings {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/mutex.h"
 #include "base/units.h"
 #include "io/block_alignment.h"
@@ -27,6 +29,22 @@ class DiskFaultPolicy {
     if (std::exchange(seed_, settings->seed) != settings->seed) random_.seed(seed_);
     if (std::uniform_real_distribution()(random_) >= faults.*probability) return {};
     return random_();
+  }
+
+  // Blocks until a disk with the limited rate has written `byte_count` after all earlier writes.
+  void DelayWrite(const std::string& path, uint64_t byte_count) {
+    const auto settings = settings_.GetSettings();
+    const DiskFaults& faults = settings->disk;
+    if (faults.written_bytes_per_second == 0 ||
+        path.find(faults.path_substring) == std::string::npos) {
+      return;
+    }
+    MutexLock lock(mutex_);
+    const auto end_time = write_end_time_ =
+        std::max(write_end_time_, std::chrono::steady_clock::now()) +
+        Duration(byte_count * Duration(1s).count() / faults.written_bytes_per_second);
+    lock.Unlock();
+    std::this_thread::sleep_until(end_time);
   }
 
   // Returns nullopt if there is no capacity limit.
@@ -55,6 +73,7 @@ class DiskFaultPolicy {
   Mutex mutex_;
   uint64_t seed_ ABSL_GUARDED_BY(mutex_) = 0;
   std::mt19937_64 random_ ABSL_GUARDED_BY(mutex_);
+  std::chrono::steady_clock::time_point write_end_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 class FaultyFile final : public BlockingFile {
@@ -75,6 +94,7 @@ class FaultyFile final : public BlockingFile {
     if (length == 0) return {};
     HIVEFS_TRY(InjectError(&DiskFaults::write_error_probability, EIO, "write"));
     HIVEFS_TRY(InjectError(&DiskFaults::no_space_probability, ENOSPC, "write"));
+    policy_.DelayWrite(path(), length);
     const MutexLock lock(undo_log_->mutex());
     HIVEFS_TRY(CheckCapacity(offset + length));
     HIVEFS_TRY(undo_log_->RecordWrite(*this, offset, length));

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkFault, peer_name, drop_outgo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskFaults, path_substring, read_error_probability,
                                                 write_error_probability, sync_error_probability,
                                                 no_space_probability, bit_flip_probability,
-                                                capacity_bytes, data_directory)
+                                                capacity_bytes, data_directory,
+                                                written_bytes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultSettings, links, disk, seed)
 
 namespace {

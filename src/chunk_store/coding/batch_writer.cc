@@ -17,6 +17,7 @@ constexpr Duration kMemberWaitInterval = 50ms;
 struct BatchCalls {
   uint32_t pending_positions = 0;
   bool has_failed = false;
+  std::optional<Duration> usual_latency;  // Until `data_count` members had their fragments.
   Notifier call_ended;
 };
 
@@ -89,15 +90,24 @@ Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, const IndexRecord
   const ErasureCode code = GetErasureCode(map);
   const TimePoint start_time = GetTime();
   const auto calls = std::make_shared<BatchCalls>();
+  const bool has_fragments = std::ranges::none_of(records, &PositionRecords::value_type::empty);
   for (uint32_t position = 0; position < nodes.size(); ++position) {
     if (records[position].empty()) continue;
     calls->pending_positions |= 1U << position;
-    scope_.Spawn([this, calls, position, node = *map.FindNode(nodes[position]),
+    scope_.Spawn([this, calls, code, start_time, has_fragments, position, id = nodes[position],
+                  node = *map.FindNode(nodes[position]),
                   request = PutRecordsRequest{command.batch_id,
                                               std::move(records[position])}]() mutable -> Task<> {
       const Status status = co_await members_.PutRecords(std::move(node), std::move(request));
       calls->pending_positions &= ~(1U << position);
       calls->has_failed |= !status.ok();
+      if (has_fragments && !calls->has_failed) {
+        const Duration latency = GetTime() - start_time;
+        if (std::cmp_equal(std::popcount(calls->pending_positions), code.parity_count))
+          calls->usual_latency = latency;
+        shard_.node.member_delays.RecordCall(id, latency, calls->usual_latency.value_or(latency),
+                                             GetTime());
+      }
       calls->call_ended.NotifyAll();
     });
   }

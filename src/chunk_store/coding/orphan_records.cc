@@ -50,10 +50,18 @@ Task<std::set<ChunkHash>> SelectOrphanHashes(ChunkShardContext& shard,
 }
 
 // The members confirm no record of a chunk that GC has deleted since its entry was read. Storing
-// that chunk again would leave garbage, and its fragments would keep their container.
-Task<Status> OmitDeletedChunks(ChunkShardContext& shard, std::set<ChunkHash>& hashes) {
+// that chunk again would leave garbage, and its fragments would keep their container. A chunk that
+// had references stays, because the leader may have lost its index since.
+Task<Status> OmitDeletedChunks(ChunkShardContext& shard, std::span<const ScannedRecord> records,
+                               std::span<const ChunkIndexEntry> entries,
+                               std::set<ChunkHash>& hashes) {
   constexpr Duration kLookupTimeout = 5s;
-  const LookupChunksRequest request{{hashes.begin(), hashes.end()}};
+  LookupChunksRequest request;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (entries[index].reference_count == 0 && hashes.contains(records[index].hash))
+      request.hashes.push_back(records[index].hash);
+  }
+  if (request.hashes.empty()) co_return Status();
   const LookupChunksReply reply =
       HIVEFS_CO_TRY(co_await shard.node.router.Call(shard.id, request, GetTime() + kLookupTimeout));
   for (size_t index = 0; index < std::min(reply.entries.size(), request.hashes.size()); ++index) {
@@ -70,7 +78,7 @@ Task<Result<uint64_t>> RecoverOrphanRecords(ChunkShardContext& shard,
                                             std::span<const ChunkIndexEntry> entries) {
   shard.RefreshPlacement();
   std::set<ChunkHash> hashes = co_await SelectOrphanHashes(shard, records, entries);
-  if (!hashes.empty()) HIVEFS_CO_TRY(co_await OmitDeletedChunks(shard, hashes));
+  HIVEFS_CO_TRY(co_await OmitDeletedChunks(shard, records, entries, hashes));
   const uint64_t orphan_count = hashes.size();
   if (orphan_count == 0 && !HasOrphanRecords(shard)) co_return 0;
   ShardStore& store = shard.replica.GetLocalStore();

@@ -73,6 +73,8 @@ void RecordStage::ApplyCommand(const IndexRecordsCommand& command) {
   for (const StoredChunkHeader& chunk : command.store.chunks) {
     const ChunkHash& hash = chunk.descriptor.hash;
     if (command.is_conversion && shard_.index.ReadEntry(hash).size == 0) continue;
+    // A cached record of an earlier layout would cost each read a surplus copy or a second round.
+    shard_.node.cache.EraseChunk(hash);
     if (chunk.layout) ApplyChunk(hash, *chunk.layout, candidates[hash]);
   }
   std::erase_if(batch->second, [](const StagedCopy& record) { return !record.pin; });
