@@ -173,7 +173,7 @@ def main() -> None:
         flags = ["--nodes=12", f"--hosts={HOST_COUNT}", "--journal-size=300MiB"]
         flags += ["--dead-node-timeout=1h", *arguments.cluster_flags]
         if profile != "replicas":
-            flags += [f"--erasure-code={profile}", "--experimental"]
+            flags.append(f"--erasure-code={profile}")
         with start_cluster(arguments.directory, *flags) as cluster:
             cluster.wait_until_healthy()
             report = measure(Workload(cluster, arguments.mebibytes * MIB))

@@ -44,9 +44,7 @@ void AddErasureCodeOption(CLI::App& command, std::optional<std::string>& text) {
       .add_option("--erasure-code", text,
                   "Store each chunk as K data and M parity fragments on K+M nodes, such as 4+2")
       ->type_name("K+M")
-      ->excludes("--replicas")
-      ->needs(command.add_flag("--experimental")
-                  ->description("Accept that an erasure-coded pool is only for test data so far"));
+      ->excludes("--replicas");
 }
 
 void AddJsonFlag(CLI::App& command, bool& use_json) {

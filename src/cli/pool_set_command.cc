@@ -39,9 +39,7 @@ void AddPoolCommand(CLI::App& program) {
   set.add_option("--erasure-code", arguments.erasure_code,
                  "Store each chunk as K data and M parity fragments on K+M nodes")
       ->type_name("K+M")
-      ->required()
-      ->needs(set.add_flag("--experimental")
-                  ->description("Accept that an erasure-coded pool is only for test data so far"));
+      ->required();
   set.add_flag("--no-wait", arguments.returns_at_start, "Return once the conversion has begun");
   AddDurationOption(set, "--timeout", arguments.timeout,
                     "Stop waiting after this time; a conversion that has begun continues");

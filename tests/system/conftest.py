@@ -77,7 +77,7 @@ def start_cluster(request, tmp_path, redundancy):
         code = redundancy.erasure_code
         if code and not {"replicas", "erasure_code"} & set(options):
             node_count = max(options.get("nodes", 0), redundancy.record_count)
-            options |= {"erasure_code": code, "experimental": True, "nodes": node_count}
+            options |= {"erasure_code": code, "nodes": node_count}
         cluster.up(journal_size=journal_size, **options)
         return cluster
 

@@ -164,7 +164,7 @@ def test_a_slow_removal_shows_what_it_has_left(start_cluster):
 
 
 def test_an_erasure_coded_pool_counts_fragments_and_follows_capacities(start_cluster):
-    options = {"erasure_code": "4+2", "experimental": True, "node_capacity": "100MiB"}
+    options = {"erasure_code": "4+2", "node_capacity": "100MiB"}
     cluster = start_cluster(nodes=9, chunk_shards=30, **options)
     cluster.wait_until_healthy()
     assert cluster.get_status()["capacity_bytes"] == pytest.approx(900 * MIB / 1.5, rel=0.01)

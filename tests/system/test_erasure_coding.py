@@ -13,7 +13,7 @@ pytestmark = pytest.mark.sanitized
 @pytest.fixture
 def start_coded_cluster(start_cluster):
     def start(erasure_code="4+2", **options):
-        cluster = start_cluster(erasure_code=erasure_code, experimental=True, **options)
+        cluster = start_cluster(erasure_code=erasure_code, **options)
         cluster.wait_until_healthy()
         return cluster
 
@@ -132,13 +132,12 @@ def test_fsck_counts_fragments_and_a_rewrite_heals_a_lost_chunk(start_coded_clus
 @pytest.mark.parametrize(
     "racks, flags, message",
     [
-        ("abcde", ["--erasure-code=4+2", "--experimental"], "at least 6 nodes"),
-        ("aaabbb", ["--erasure-code=4+2", "--experimental"], "at least 3 racks"),
-        ("aabbccaa", ["--erasure-code=6+2", "--experimental"], "at least 4 racks"),
-        ("abcdef", ["--erasure-code=3+3", "--experimental"], "K greater than M"),
-        ("abcdef", ["--erasure-code=4", "--experimental"], "K+M"),
-        ("abcdef", ["--erasure-code=4+2", "--experimental", "--replicas=2"], "excludes"),
-        ("abcdef", ["--erasure-code=4+2"], "--experimental"),
+        ("abcde", ["--erasure-code=4+2"], "at least 6 nodes"),
+        ("aaabbb", ["--erasure-code=4+2"], "at least 3 racks"),
+        ("aabbccaa", ["--erasure-code=6+2"], "at least 4 racks"),
+        ("abcdef", ["--erasure-code=3+3"], "K greater than M"),
+        ("abcdef", ["--erasure-code=4"], "K+M"),
+        ("abcdef", ["--erasure-code=4+2", "--replicas=2"], "excludes"),
     ],
 )
 def test_init_refuses_an_unsuitable_code(tmp_path, racks, flags, message):

@@ -117,6 +117,6 @@ def test_promises_hold_in_a_full_pool(start_audit, pytestconfig):
 
 
 def test_promises_hold_in_an_erasure_coded_pool(start_audit, pytestconfig):
-    options = {"erasure_code": "4+2", "experimental": True, "replicas": None}
+    options = {"erasure_code": "4+2", "replicas": None}
     audit, schedule = start_audit(nodes=7, racks=None, **options)
     run_all_faults(audit, schedule, pytestconfig.getoption("fault_seconds"))

@@ -143,7 +143,7 @@ def test_commits_resume_within_three_seconds_of_a_node_kill(
 
 
 def test_coded_commits_resume_within_three_seconds_of_a_rack_loss(start_cluster):
-    cluster = start_cluster(nodes=9, racks=3, erasure_code="4+2", experimental=True)
+    cluster = start_cluster(nodes=9, racks=3, erasure_code="4+2")
     assert_commits_resume_after_kill(cluster, "node-0", "node-3", "node-6")
 
 

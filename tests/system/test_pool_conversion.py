@@ -13,9 +13,7 @@ from test_erasure_coding import (
 
 
 def set_code(cluster, code, *flags, **options):
-    return cluster.run_admin(
-        "pool", "set", "--erasure-code", code, "--experimental", *flags, **options
-    )
+    return cluster.run_admin("pool", "set", "--erasure-code", code, *flags, **options)
 
 
 def assert_refused(cluster, code, message, *flags):

@@ -90,7 +90,7 @@ def test_promises_hold_while_a_pool_of_the_previous_release_is_converted(
     restart_with(audit, HIVEFS, [*cluster.nodes, "host-0"])
     cluster.run_admin("upgrade", "finish")
 
-    command = ("pool", "set", "--erasure-code=4+2", "--experimental")
+    command = ("pool", "set", "--erasure-code=4+2")
     cluster.run_admin(*command, "--no-wait")
     with audit.faults.crash(cluster.nodes):
         pass
