@@ -11,6 +11,8 @@ namespace {
 constexpr int kLateMemberFactor = 4;
 constexpr Duration kMinLateMemberDelay = 300ms;
 constexpr Duration kMinLateConversionDelay = 10s;  // No writer waits for a conversion.
+// The longest wait for a member that keeps answering earlier calls.
+constexpr Duration kMaxQueuedMemberDelay = 4s;
 constexpr Duration kMemberWaitInterval = 50ms;
 
 // The PutRecords calls of one batch, which continue after it is abandoned.
@@ -122,7 +124,21 @@ Task<bool> BatchWriter::DistributeRecords(const ShardMap& map, const IndexRecord
   const Duration delay =
       std::max(command.is_conversion ? kMinLateConversionDelay : kMinLateMemberDelay,
                (kLateMemberFactor - 1) * (GetTime() - start_time));
+  // In a saturated pool the queue forms at one member. Whole copies would add to the load, so only
+  // a slow mark ends the wait for a member that is working through its queue.
+  const TimePoint queue_deadline = GetTime() + kMaxQueuedMemberDelay;
+  const auto are_calls_queued = [&] {
+    for (uint32_t position = 0; position < nodes.size(); ++position) {
+      if (HasPosition(calls->pending_positions, position) &&
+          (shard_.node.member_delays.PredictAnswerTime(nodes[position]) < GetTime() - delay ||
+           shard_.node.router.GetShardMap()->HasNodeFlag(nodes[position], &NodeInfo::is_slow))) {
+        return false;
+      }
+    }
+    return GetTime() < queue_deadline;
+  };
   while (!co_await AwaitFor(delay, wait_for_calls(0))) {
+    if (are_calls_queued()) continue;
     const uint32_t other_positions =
         members_.GetMemberStates(map).responsive_positions & ~calls->pending_positions;
     if (std::cmp_less(std::popcount(other_positions), GetCopyCount(code))) continue;

@@ -20,7 +20,7 @@ void MemberDelays::RecordCall(NodeId node, Duration latency, Duration usual_late
       latency >= std::max(kMinDelayedCallLatency, kDelayedCallFactor * usual_latency);
   const MutexLock lock(mutex_);
   Member& member = members_[node];
-  member = {std::clamp(member.score + (is_delayed ? 1 : -1), 0, kMaxDelayingScore), now};
+  member = {std::clamp(member.score + (is_delayed ? 1 : -1), 0, kMaxDelayingScore), now, latency};
 }
 
 std::vector<NodeId> MemberDelays::ListDelayingMembers(TimePoint now) const {
@@ -31,6 +31,13 @@ std::vector<NodeId> MemberDelays::ListDelayingMembers(TimePoint now) const {
       nodes.push_back(node);
   }
   return nodes;
+}
+
+TimePoint MemberDelays::PredictAnswerTime(NodeId node) const {
+  const MutexLock lock(mutex_);
+  const auto member = members_.find(node);
+  return member != members_.end() ? member->second.call_time + member->second.latency
+                                  : TimePoint::min();
 }
 
 }  // namespace hivefs

@@ -18,11 +18,15 @@ class MemberDelays {
   // `usual_latency`.
   void RecordCall(NodeId node, Duration latency, Duration usual_latency, TimePoint now);
   std::vector<NodeId> ListDelayingMembers(TimePoint now) const;
+  // When a call that `node` received with its last answer would end at that answer's latency.
+  // TimePoint::min() if it has answered none.
+  TimePoint PredictAnswerTime(NodeId node) const;
 
  private:
   struct Member {
-    int score = 0;  // Rises with each delayed call, and falls with each other one.
-    TimePoint call_time;
+    int score = 0;        // Rises with each delayed call, and falls with each other one.
+    TimePoint call_time;  // The end of the last call.
+    Duration latency{};
   };
 
   mutable Mutex mutex_;

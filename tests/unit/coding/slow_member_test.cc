@@ -49,6 +49,27 @@ TEST_P(SlowMemberTest, MemberThatIsOnlyALittleSlowerIsNotMarked) {
   EXPECT_FALSE(IsMarked(member));
 }
 
+TEST_P(SlowMemberTest, QueueAtTheSlowestMemberOfASaturatedPoolCausesNoWholeCopies) {
+  StartCodedPool();
+  const size_t member = GetFollower(GetParam());
+  for (size_t index = 0; index < nodes_.size(); ++index)
+    simulator_.fabric().LimitReceiveRate(nodes_[index]->name(), (index == member ? 3 : 8) * kMiB);
+  simulator_.fabric().RemoveReceiveRateLimit(nodes_[FindLeader()]->name());
+  // Each upload adds to the member's queue, until its latency is over four times the others'.
+  TaskScope uploads;
+  for (int count = 0; count < 12; ++count) {
+    uploads.Spawn([this, chunks = MakeChunks(24, 64 * kKiB)]() -> Task<> {
+      EXPECT_OK(co_await router_->Call(GetShard(), UploadRequest{chunks}));
+    });
+    simulator_.RunFor(60ms);
+  }
+  WaitUntil([&] { return uploads.size() == 0; });
+  EXPECT_EQ(Await(router_->Call(GetShard(), GetChunkShardStatisticsRequest{}))->unconverted_count,
+            0);
+  // An abandoned batch would have left garbage, also if its chunks were converted since.
+  EXPECT_LT(GetNodeStatistics(FindLeader()).container_bytes, 12 * 24 * 17 * kKiB);
+}
+
 TEST_P(SlowMemberTest, LongSlowMemberGivesUpItsPositionAndNewChunksGetFragmentsAgain) {
   StartCodedPool({.node_count = 7, .dead_node_timeout = 2s});
   TestChunks chunks = MakeChunks(20);
