@@ -30,3 +30,4 @@ unusable. Moves, repair, Offers, `fsck` and the converter needed one function, `
   The new members are now balanced before the map is proposed, where that costs nothing.
 - **The converter** stopped only when writers already got ENOSPC, and scanned from the start after each failure. It now leaves 1%, and keeps its cursor.
 - **`fsck`** lists the index before the records. A chunk that was converted in between looked lost, unless it was listed again, which happened only while the audit had no finding.
+- **The command** first took its counts from the nodes' reports, and once returned with 30 chunks left after a power cut of all nodes. An elected leader reports itself before it has applied its log. The command now asks each leader behind a read barrier.

@@ -4,6 +4,7 @@
 #include "node_status/node_space.h"
 #include "protocol/chunk_layout.h"
 #include "protocol/chunk_records.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
@@ -88,19 +89,22 @@ Task<Status> WaitForConversion(ShardRouter& router, StepCallback report_step) {
   for (;; co_await SleepFor(kConversionPollInterval)) {
     const PoolStatus status = co_await CollectNodeReports(router);
     report_step("encoding: " + DescribeConversion(status));
-    // Only a leader that has the new map counts all chunks that remain.
-    const auto is_finished = [&](const ShardInfo& shard) {
-      const NodeReport* leader = FindLeaderReport(status.reports, shard.id);
-      const ChunkShardStatistics* replica = leader ? leader->FindChunkShard(shard.id) : nullptr;
-      return replica != nullptr && replica->unconverted_count && !replica->is_estimate &&
-             *replica->unconverted_count <= CountUnreadableChunks(status.reports, shard.id);
+    // A report may come from a leader that has not applied its log since a restart.
+    const auto leaders =
+        co_await CallShards(router, status.map.chunk_shards, GetChunkShardStatisticsRequest{},
+                            GetTime() + kConversionRequestTimeout);
+    uint64_t remaining_count = 0;
+    const auto is_finished = [&](const Result<ChunkShardStatistics>& leader) {
+      if (!leader.ok() || !leader->unconverted_count || leader->is_estimate) return false;
+      remaining_count += *leader->unconverted_count;
+      return *leader->unconverted_count <= CountUnreadableChunks(status.reports, leader->shard);
     };
-    if (!std::ranges::all_of(status.map.chunk_shards, is_finished)) continue;
-    if (status.totals.unconverted_count == 0) co_return Status();
+    if (!std::ranges::all_of(leaders, is_finished)) continue;
+    if (remaining_count == 0) co_return Status();
     co_return MakeError(ErrorCode::kCorruption,
                         "{} chunks are not encoded, and as many have no intact copy; `hivefs fsck "
                         "--deep` names the damaged files",
-                        status.totals.unconverted_count);
+                        remaining_count);
   }
 }
 
