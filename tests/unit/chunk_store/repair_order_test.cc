@@ -27,13 +27,14 @@ TEST_F(ChunkPoolTest, ANodeFirstRepairsTheShardsWithTheFewestCopies) {
   simulator_.RunFor(3s);
   std::map<bool, uint64_t> before = count_repairs(killed_index);
   ASSERT_GT(before[true], 2000);
-  ASSERT_GT(before[false], 2000);
+  ASSERT_GT(before[false], 3000);
 
   for (int step = 0; step < 200 && count_repairs(killed_index)[true] > 500; ++step)
     simulator_.RunFor(1s);
   EXPECT_LE(count_repairs(killed_index)[true], 500);
-  // Four batches of 250 chunks were already waiting for credits.
-  EXPECT_GE(count_repairs(killed_index)[false], before[false] - 1000);
+  // Four batches of 250 chunks may already wait for credits. Four more may follow while the urgent
+  // batches still wait with the copy counts from before the kill. Without an order, none are left.
+  EXPECT_GE(count_repairs(killed_index)[false], before[false] - 2000);
   simulator_.RunFor(3min);
   EXPECT_EQ(count_repairs(killed_index)[false], 0);
 }
