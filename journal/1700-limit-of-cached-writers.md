@@ -22,6 +22,8 @@ The first two lines are `fuse_roofline`, and the others its prototype (`xp/exp.c
 | Cached, on the caller's processor, drops the pages | 1.67 | 5.61 | 433 |
 | Direct, polling | 4.95 | 12.0 | 41 |
 
+Three later runs of `fuse_roofline` on another such machine gave 6.51, 6.54 and 6.82 for cached streams, and 17.4, 16.6 and 17.3 for direct ones.
+
 **No server reached 8 GB/s with four cached streams.** Two thirds of a write are the caller's own time in the kernel. Of that, 30% is its copy, and most of the rest is
 the allocation, charge and insertion of 256 single pages. Four streams slow each other by about 15% even here.
 

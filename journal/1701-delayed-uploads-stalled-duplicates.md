@@ -22,3 +22,18 @@ upload rate, which was near 0. So the chunk waited up to 128 ms, and the file's 
 
 The limit falls with the rate of all stored bytes, and in proportion to the uploaded share of them. It is unchanged for new data.
 `FewNewChunksDoNotStallAStreamOfDuplicates` needs 496 ms for 240 MiB without the fix, and permits 300.
+
+## Gain
+
+Three alternating runs on an idle machine with 32 EPYC cores and Linux 6.18, with the old rule behind a switch:
+
+| | Old rule | New rule |
+|---|---|---|
+| `write-100`, GB/s | 3.04, 3.33, 3.15 | 5.40, 5.46, 5.40 |
+| `write-80`, GB/s | 3.97, 4.47, 4.25 | 4.36, 4.54, 4.31 |
+| `write-100`, mean ms from a file's close until another mount sees it | 51, 55, 47 | 7, 6, 6 |
+| `write-80`, the same | 30, 28, 25 | 16, 16, 18 |
+| `write-80`, node CPU s/GB | 1.36, 1.30, 1.33 | 1.40, 1.36, 1.36 |
+
+The rates of `write-80` overlap. It is now at 67% of the [roofline](1700-limit-of-cached-writers.md), and `write-100` at 83%. A pipeline of 64 MiB gave `write-80` 4.57, 4.57 and 4.41, which is too little to
+spend the memory on. We did not measure what the shorter delays cost the nodes of a pool with many shards, where more uploads merge.
