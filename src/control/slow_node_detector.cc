@@ -115,6 +115,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     const bool is_outlier = latency >= min_outlier_latency;
     verdicts[node].has_stalled =
         latency >= kMinStallDuration && (is_outlier || has_independent_probers);
+    verdicts[node].is_stall_shared =
+        latency < 2 * median_latency && timer_stalls_[node] < kMinStallDuration;
     verdicts[node].has_usual_latency = !is_outlier;
     const bool is_suspect = IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod)
                                          : is_outlier || delaying_members_.contains(node);

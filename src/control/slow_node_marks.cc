@@ -67,7 +67,8 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
          !HaveMostStalled(node.slow_start_time - kStallLookback)) &&
         end_time - node.slow_start_time >=
             (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
-    const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&
+    const bool stalls_repeatedly = node.has_new_stall && !verdicts.at(id).is_stall_shared &&
+                                   node.stall_times.size() >= min_count &&
                                    end_time - node.stall_times.rbegin()[1] <= kMaxStallInterval;
     if (is_persistently_slow || stalls_repeatedly) {
       has_new_mark |=

@@ -15,6 +15,8 @@ inline constexpr int kSlowNodeFactor = 4;
 struct ProbeVerdict {
   bool is_slow = false;  // Compared with the other nodes.
   bool has_stalled = false;
+  // Only its probe shows the stall, and took under twice the median, as on a congested network.
+  bool is_stall_shared = false;
   bool has_usual_latency = false;    // It has answered the routine probe, and was no outlier.
   bool fails_routine_probe = false;  // It is so slow that no larger probe was needed.
   bool exceeds_own_stall = false;    // That probe took much longer than the node has stalled.
