@@ -65,16 +65,18 @@ New machines of the same sizes, whose bare path stored 2.34 GB/s. Single runs, i
 | New data, one link at 900 Mbit/s | Before | 20.5 | 1.8 | 0.9, 4.0, 5.2 |
 | | All changes | 16.8 | 1.5 | 0.9, 3.7, 5.1 |
 
-The wait costs nothing that these runs can show. The old program's one run of 16.2 s had a single mark, against two to six in the others that were examined:
-**where no machine is much slower, nothing is gained**. The lag of 7.8 s was one file, and the next took 3.4 s; its cause is not known.
-The latest files at 80% had been accepted within 0.4 s, all 32 MiB of them, by hosts that had just written duplicates.
+The wait costs nothing that these runs can show. **The old program's run of 16.2 s was as fast as the new ones.** It had 40 leader changes, which is one mark,
+against 191 to 298 in those. The lag of 7.8 s was one file, and the next took 3.4 s; its cause is not known.
+The latest files at 80% had mostly been accepted within 0.4 s, all 32 MiB of them, which the throttle allows only after duplicates.
 
 ## Smaller changes
 
 | Change | Evidence |
 |---|---|
 | The control leader's poll starts the measurement of the upload window, instead of the wall clock. | `SharedDiskCreditsTest` keeps its limits. Under a control leader of 0.3.0 the target stays at 30 ms. |
-| A timer that is late in nearly every round counts as a lasting delay. Its interval is now random, because a fixed one can fall into step with periodic stalls. | See 1661. |
+| A timer that is late in nearly every round counts as a lasting delay. Its interval is now random, because a fixed one can fall into step with periodic stalls. | `slow_requests.py`, 6 nodes on four cores of a busy machine, two runs, with a node that runs a fifth of the time: 0.86 and 0.83 of the healthy rate, and a p99 lag of 157 and 160 ms. Before: 0.80 and 0.60; 293 and 395 ms. |
+| The write throttle's target lag follows the latency of Prepares. It had fallen to its base once the lag without any queue exceeded 0.5 s. | Simulated, a round trip of 100 ms: one writer stores 16.3 MiB/s instead of 4.7. |
+| A probe of 300 ms is no reason for a mark if the median is over half of that. | `OverloadedPoolTest` marked one of three equally congested nodes once its timing had changed. |
 | A replay for which a caller waits counts as overdue on the nodes, also its Offers that already wait. | Simulated, 16 hosts with 8 MiB each: the reader waits 4.0 s instead of 19.2. |
 
 Not built: the credit wait as evidence for a slow mark. A queue does not show that a node is much slower, a mark lasts 30 s, and the two gradual mechanisms act sooner.
@@ -83,3 +85,18 @@ Nor can hosts avoid waiting for one leader: every file needs all of them, so a d
 ## Third question for separate machines
 
 Does a limit on the backlog of duplicates end the late files at 80%, and what rate does it cost? Only hundreds of mounts with real queues set that limit.
+[1662](1662-backlog-of-duplicates.md) has the answer. Those machines had 20% steal time on average, and their bare path stored 1.71 GB/s. They also ran new data once more:
+
+| Program | Seconds | Over the limit | Visibility: median, 99%, the last, s |
+|---|---|---|---|
+| Before | 39.9 | 2.6 | 1.8, 5.6, 8.7 |
+| 736ccf32 | 27.1 | 1.7 | 1.6, 3.6, 5.4 |
+
+After the second run `gc --wait`, which also finishes the repairs of marked and bypassed nodes, took **99 s**, and `fsck --deep` was clean.
+
+## What stands in the way
+
+- The nodes are still idle for 42% to 70% of the time. A slow node is relieved only after its queue has formed, and steal time moves on within seconds.
+- Bypassed and marked nodes owe their copies afterwards. Only a placement by speed would remove that debt.
+- Single files take 6 to 10 s while 99% take under 4.5. They are on different hosts each time, and the cause is not known.
+- A restart can still hold large files for 2 s: in one of two runs of `slow_requests.py` on four cores of a busy machine, so `kProgressTimeout` is not the whole cause. Ten simulated restarts stay under 50 ms.

@@ -19,7 +19,7 @@ That leaves three copies on at least two racks, as at any commit before; the fou
 ## Gains and costs
 
 On 24 machines the job took 15.7 and 16.6 s with this change, against 20.1 and 21.8 ([1660](1660-one-leader-sets-the-pace.md)). That compares commits. The bypassed
-nodes still have to repair their chunks, and the extra voters then drop theirs; the time until then was not measured. Under a lasting overload a slow node's repair queue grows, as under a mark.
+nodes still have to repair their chunks, and the extra voters then drop theirs; one `gc --wait` after such a run took 99 s. Under a lasting overload a slow node's repair queue grows, as under a mark.
 
 **It costs equal nodes whose links are saturated**, because a queue forms there by chance, and the extra voter has no spare capacity either. Simulated, 12 nodes, as a fraction of their limit:
 
