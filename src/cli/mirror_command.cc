@@ -90,6 +90,7 @@ Task<Status> RunMirrorCopy(MirrorPools pools, const MirrorArguments& arguments) 
     fmt::print("{}", FormatJson({{"snapshot", ConvertCopyToJson(result.snapshot)},
                                  {"is_resumed", result.is_resumed},
                                  {"lacking_hosts", result.lacking_hosts},
+                                 {"omitted_project_count", result.omitted_project_count},
                                  {"changed_name_count", result.progress.link_count},
                                  {"copied_bytes", result.progress.copied_bytes}}));
     co_return Status();
@@ -100,6 +101,8 @@ Task<Status> RunMirrorCopy(MirrorPools pools, const MirrorArguments& arguments) 
              FormatSize(result.progress.copied_bytes));
   if (!result.lacking_hosts.empty())
     fmt::print("It has the files of {} as last committed.\n", SummarizeNames(result.lacking_hosts));
+  if (result.omitted_project_count > 0)
+    fmt::print("It omits the files of {} scratch projects.\n", result.omitted_project_count);
   co_return Status();
 }
 

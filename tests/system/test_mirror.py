@@ -14,6 +14,7 @@ from harness.files import KIB, MIB, generate_bytes, write_file
 from harness.posix import requires_root
 from harness.random_trees import change_randomly, walk_snapshot
 from harness.snapshot_mounts import make_tree, mount_snapshot
+from test_chunk_storage import flip_bit
 
 pytestmark = requires_root
 
@@ -168,6 +169,24 @@ def test_interrupted_copy_resumes_and_fences_its_predecessor(source, mirror):
     mirror.assert_consistent()
 
 
+def test_updates_continue_after_the_removal_of_a_damaged_file(source, mirror):
+    root = source.get_mount(0)
+    run_and_compare(mirror, source)
+    for name in ("damaged", "intact"):
+        write_file(root / name, generate_bytes(MIB, name))
+    source.drain(0)
+    (replica,) = source.query_admin("info", "/damaged")["extents"][1]["replicas"]
+    flip_bit(replica)
+    error = get_error(mirror, "mirror", "run", "--source", source.admin_config)
+    assert "the source is damaged" in error
+
+    (root / "damaged").unlink()
+    report, _ = run_and_compare(mirror, source)
+    assert not report["is_resumed"]
+    assert os.listdir(root / ".snapshots" / report["snapshot"]["name"]) == ["intact"]
+    mirror.assert_consistent()
+
+
 def test_projects_become_directories_and_scratch_ones_are_empty(source, mirror):
     root = source.get_mount(0)
     for name in ("kept", "scratch"):
@@ -179,7 +198,9 @@ def test_projects_become_directories_and_scratch_ones_are_empty(source, mirror):
         source.run_admin("snapshot", "create", os.urandom(4).hex(), "--project", "kept")
         for name in ("kept", "scratch"):
             write_file(root / f"projects/{name}/file", os.urandom(8))
-        name = run_and_compare(mirror, source)[0]["snapshot"]["name"]
+        report, _ = run_and_compare(mirror, source)
+        assert report["omitted_project_count"] == (flag == "--scratch")
+        name = report["snapshot"]["name"]
         assert os.listdir(root / f".snapshots/{name}/projects/scratch") == expected
         mirror.assert_consistent()
     assert "this pool is a mirror" in get_error(mirror, "project", "create", "new", "/new")

@@ -44,6 +44,11 @@ Task<Status> SetSnapshotHold(ShardRouter& pool, SnapshotId snapshot, bool is_hel
       .status();
 }
 
+Task<Status> RemoveHeldSnapshot(ShardRouter& pool, SnapshotId snapshot) {
+  HIVEFS_CO_TRY(co_await SetSnapshotHold(pool, snapshot, /*is_held=*/false));
+  co_return (co_await CallForMirror(pool, kControlShard, RemoveSnapshotRequest{snapshot})).status();
+}
+
 Task<Result<SnapshotInfo>> CreateMirrorSnapshot(ShardRouter& pool, std::string name) {
   const CreateSnapshotRequest request{kRootProject, std::move(name), GenerateRandom()};
   co_return co_await CallForMirror(pool, kControlShard, request);
@@ -79,9 +84,11 @@ Task<Status> RemoveEarlierCopies(ShardRouter& pool, std::string prefix, std::str
   const auto end = std::ranges::find(snapshots, newest, &SnapshotInfo::name);
   if (end == snapshots.end()) co_return Status();  // A later run has replaced it.
   for (auto snapshot = snapshots.begin(); snapshot != end; ++snapshot) {
-    HIVEFS_CO_TRY(co_await SetSnapshotHold(pool, snapshot->id, /*is_held=*/false));
-    if (std::cmp_less(end - snapshot, keep_count) && snapshot->name != prefix + "0") continue;
-    HIVEFS_CO_TRY(co_await CallForMirror(pool, kControlShard, RemoveSnapshotRequest{snapshot->id}));
+    if (std::cmp_less(end - snapshot, keep_count) && snapshot->name != prefix + "0") {
+      HIVEFS_CO_TRY(co_await SetSnapshotHold(pool, snapshot->id, /*is_held=*/false));
+    } else {
+      HIVEFS_CO_TRY(co_await RemoveHeldSnapshot(pool, snapshot->id));
+    }
   }
   co_return Status();
 }
@@ -169,10 +176,17 @@ Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& m
                               FormatSize(progress.copied_bytes)));
     }
   });
-  HIVEFS_CO_TRY(co_await writer.CopyTree(base.number,
-                                         is_incremental ? source_base->id.number : kEmptyTree,
-                                         {source, target->id.number}));
+  const Status status =
+      co_await writer.CopyTree(base.number, is_incremental ? source_base->id.number : kEmptyTree,
+                               {source, target->id.number});
   scope.CancelAll();
+  if (status.code() == ErrorCode::kCorruption) {
+    // Each later run would resume this snapshot and fail, also after the damaged file's removal.
+    HIVEFS_CO_TRY(co_await RemoveHeldSnapshot(source, target->id));
+    co_return status.WithContext(
+        "the source is damaged; remove or rewrite the files that its `hivefs fsck --deep` names");
+  }
+  HIVEFS_CO_TRY(status);
 
   report_step("taking a snapshot of the mirror");
   state.base = *std::exchange(state.target, std::nullopt);
@@ -181,7 +195,7 @@ Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& m
   HIVEFS_CO_TRY(co_await RemoveEarlierCopies(mirror, prefix, state.base.name, keep_count));
   HIVEFS_CO_TRY(co_await RemoveEarlierCopies(source, prefix, state.base.name, 1));
   co_return MirrorRunResult{state.base, ListLackingHostNames(*target), writer.progress(),
-                            is_resumed};
+                            is_resumed, target->omitted_projects.size()};
 }
 
 Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& source) {

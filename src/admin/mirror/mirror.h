@@ -13,6 +13,7 @@ struct MirrorRunResult {
   std::vector<std::string> lacking_hosts;
   MirrorProgress progress;
   bool is_resumed = false;  // It has finished the copy of an earlier, interrupted run.
+  size_t omitted_project_count = 0;
 };
 
 struct MirrorVerification {
