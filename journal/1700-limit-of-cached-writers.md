@@ -8,7 +8,7 @@ and its target at 80% duplicates was 8.
 ## The roofline
 
 Servers that read each request into one of 64 buffers and discard it, on an idle machine with 32 EPYC cores and Linux 6.18. Each figure is one run, in GB/s.
-The first two lines are `fuse_roofline`, and the others its prototype (`xp/exp.cc` in the commit "Try reading large writes on the writer's processor").
+The first two lines are `fuse_roofline`, and the others its prototype, which was not kept.
 
 | Server | 1 stream | 4 streams | Caller's CPU µs a MiB, 4 streams |
 |---|---|---|---|

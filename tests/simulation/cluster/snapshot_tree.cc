@@ -10,8 +10,8 @@ constexpr size_t kSnapshotPageEntryCount = 50;
 
 class SnapshotWalk {
  public:
-  SnapshotWalk(SnapshotReader& reader, SnapshotId snapshot)
-      : reader_(reader), snapshot_(snapshot) {}
+  SnapshotWalk(SnapshotReader& reader, SnapshotInfo info)
+      : reader_(reader), info_(std::move(info)) {}
 
   Task<Result<SnapshotTree>> Run(std::string root_path) {
     const auto root =
@@ -30,8 +30,9 @@ class SnapshotWalk {
   Task<Status> VisitInode(std::string path, SnapshotEntry entry, InodeId parent) {
     const auto inode = HIVEFS_CO_TRY(co_await reader_.GetInode(snapshot_, entry.inode));
     // The root of an omitted project is its own parent, and has no times.
-    const bool is_omitted =
-        inode->parent == inode->id && inode->attributes.change_time == Timestamp{};
+    const bool is_omitted = inode->parent == inode->id &&
+                            inode->attributes.change_time == Timestamp{} &&
+                            !info_.CoversProject(ProjectId{inode->id.value});
     if ((inode->attributes.mode & S_IFMT) != entry.type ||
         (inode->IsDirectory() && inode->parent != parent && !is_omitted)) {
       co_return MakeError(ErrorCode::kCorruption, "the inode of {} has another type or parent",
@@ -65,16 +66,17 @@ class SnapshotWalk {
   }
 
   SnapshotReader& reader_;
-  const SnapshotId snapshot_;
+  const SnapshotInfo info_;
+  const SnapshotId snapshot_ = info_.id;
   SnapshotTree tree_;
   std::map<InodeId, int64_t> link_differences_;
 };
 
 }  // namespace
 
-Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot,
+Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotInfo snapshot,
                                             std::string root_path) {
-  SnapshotWalk walk(reader, snapshot);
+  SnapshotWalk walk(reader, std::move(snapshot));
   co_return co_await walk.Run(std::move(root_path));
 }
 

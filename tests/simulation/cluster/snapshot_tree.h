@@ -5,6 +5,7 @@
 
 #include "admin/snapshot_diff.h"
 #include "client/snapshots/snapshot_reader.h"
+#include "protocol/snapshot_catalog.h"
 
 namespace hivefs {
 
@@ -13,7 +14,7 @@ using SnapshotTree = std::map<std::string, std::string>;
 
 // Reads a whole snapshot. Fails with kCorruption if its entries disagree with its inodes.
 // `root_path` is that of its project.
-Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotId snapshot,
+Task<Result<SnapshotTree>> ReadSnapshotTree(SnapshotReader& reader, SnapshotInfo snapshot,
                                             std::string root_path = "");
 // Fails unless `changes` name only paths of the trees, and explain each difference between them.
 Status CheckSnapshotChanges(const SnapshotTree& earlier, const SnapshotTree& later,

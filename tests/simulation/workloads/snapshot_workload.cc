@@ -245,7 +245,7 @@ class SnapshotWorkload final : public Workload {
       Snapshot& snapshot = snapshots_[index];
       if (snapshot.is_removed || (snapshot.tree && !includes_verified)) continue;
       Result<SnapshotTree> tree =
-          co_await ReadSnapshotTree(mount.filesystem().GetSnapshotReader(), snapshot.info.id,
+          co_await ReadSnapshotTree(mount.filesystem().GetSnapshotReader(), snapshot.info,
                                     snapshot.info.id.project ? directory_ : "");
       if (snapshot.is_removed && tree.status().ToErrno() == ESTALE) continue;
       HIVEFS_CO_TRY(tree.status().WithContext("snapshot " + snapshot.info.name));

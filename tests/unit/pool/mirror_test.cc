@@ -75,7 +75,7 @@ class MirrorPoolTest : public SeededSimulationTest {
     SnapshotTree tree;
     EXPECT_OK(Await(host.RunApplication([&](SimulatedMount& mount) -> Task<Status> {
       tree = HIVEFS_CO_TRY(co_await ReadSnapshotTree(mount.filesystem().GetSnapshotReader(),
-                                                     {kRootProject, number}));
+                                                     {.id = {kRootProject, number}}));
       co_return Status();
     })));
     return tree;
