@@ -14,4 +14,5 @@ rules of `snapshot_rows.pml` apply unchanged. Finding B searches two ranges of o
 | A snapshot has the entry of a nested project, whose root can be removed later | The `r` row of a root stays, so the root still reads as an empty directory | A flag in the entry, which renames would have had to carry. |
 | One directory is both `/.snapshots/N/show` and `/show/.snapshots/N` | Each path has its own kernel node | One node: the kernel moves a directory's dentry to the path of the last lookup. |
 | A file is in a snapshot of the pool and in one of its project | The two kinds have separate ranges of indexes, with 10 bits of `st_ino` instead of 9 | Equal numbers, for which `diff` and `cp` take two versions for one file. |
+| A project inside a scratch project was retained but had no path in a snapshot of the pool, so a mirror silently lacked it | The control group records each project's parent, and refuses that nesting when it applies a command | Showing the directories above it, which belong to the scratch project and have no versions. |
 | `snapshot diff` scans the indexes of all snapshots between two numbers | It skips the rows of projects that the two do not cover, and refuses a pair between which a project's `--scratch` has changed | Without the filter, it would compare versions of a project's own snapshots, or live rows. |

@@ -35,8 +35,21 @@ Task<Result<std::optional<Inode>>> FindProjectRoot(ShardRouter& router, ProjectI
   co_return reply.inodes.front();
 }
 
+// Sets the parent of `addition`, and checks that the control leader would accept it.
+Task<Status> CheckAdditionIn(ShardRouter& router, InodeId directory, AddProjectRequest& addition,
+                             TimePoint deadline) {
+  const InspectInodesRequest request{{directory}};
+  const InspectInodesReply reply =
+      HIVEFS_CO_TRY(co_await router.Call(GetInodeShard(router, directory), request, deadline));
+  if (reply.inodes.empty()) co_return Status::FromErrno(ENOENT);
+  addition.parent = reply.inodes.front().GetProject();
+  AddProjectRequest check = addition;
+  check.is_check_only = true;
+  co_return (co_await router.Call(kControlShard, check, deadline)).status();
+}
+
 Task<Result<ProjectId>> CreateProjectRoot(ShardRouter& router, std::string path,
-                                          TimePoint deadline) {
+                                          AddProjectRequest& addition, TimePoint deadline) {
   std::vector<std::string> names;
   for (const auto& name : std::filesystem::path("/" + path).lexically_normal().relative_path()) {
     if (!name.empty()) names.push_back(name);
@@ -53,6 +66,8 @@ Task<Result<ProjectId>> CreateProjectRoot(ShardRouter& router, std::string path,
   InodeId directory = kRootInode;
   for (const std::string& name : names) {
     const CreateProjectDirectoryRequest request{directory, name, &name == &names.back()};
+    if (request.is_project_root)
+      HIVEFS_CO_TRY(co_await CheckAdditionIn(router, directory, addition, deadline));
     const Result<InodeId> created =
         co_await router.Call(GetInodeShard(router, directory), request, deadline);
     if (created.status().ToErrno() == ENOTEMPTY) {
@@ -92,9 +107,10 @@ Task<Result<ProjectInfo>> CreateProject(ShardRouter& router, std::string name, s
   if (known.project)
     co_return MakeError(ErrorCode::kAlreadyExists, "project {} already exists", name);
   HIVEFS_CO_TRY(CheckProjectCount(known.project_count));
-  const Result<ProjectId> project = co_await CreateProjectRoot(router, path, deadline);
+  AddProjectRequest request{.name = std::move(name), .settings = settings};
+  const Result<ProjectId> project = co_await CreateProjectRoot(router, path, request, deadline);
   HIVEFS_CO_TRY(project.status().WithContext(EscapeName(path)));
-  const AddProjectRequest request{*project, std::move(name), settings};
+  request.project = *project;
   Result<ProjectInfo> added = co_await router.Call(kControlShard, request, deadline);
   HIVEFS_CO_TRY(added.status().WithContext(EscapeName(path)));
   co_return added;

@@ -22,20 +22,19 @@ bool ProjectCatalog::ApplyCommand(const ProjectCatalogCommand& command) {
     if (!CheckAddition(*project).ok()) return false;
     StoreProject(*project);
   }
-  const auto modify_project = [this](ProjectId id, auto modify) {
-    const ProjectInfo* found = FindProject(id);
-    if (found == nullptr) return;
-    ProjectInfo project = *found;
-    modify(project);
+  if (const auto& change = command.change; change && projects_.contains(change->first)) {
+    ProjectInfo project = projects_.at(change->first);
+    change->second.ApplyTo(project);
+    if (!CheckNesting(project).ok()) return false;
     StoreProject(project);
-  };
-  if (const auto& change = command.change)
-    modify_project(change->first, [&](ProjectInfo& project) { change->second.ApplyTo(project); });
+  }
   for (const auto& [id, state] : command.quota_states) {
     // The leader may have computed the state before the removal of the limits.
-    modify_project(id, [&](ProjectInfo& project) {
-      if (project.limits.HasAnyLimit()) project.quota_state = state;
-    });
+    const ProjectInfo* found = FindProject(id);
+    if (found == nullptr || !found->limits.HasAnyLimit()) continue;
+    ProjectInfo project = *found;
+    project.quota_state = state;
+    StoreProject(project);
   }
   if (command.erased_project) {
     RemoveFromIndexes(*command.erased_project);
@@ -62,7 +61,31 @@ Status ProjectCatalog::CheckAddition(const ProjectInfo& project) const {
   }
   if (ids_by_name_.contains(project.name))
     return MakeError(ErrorCode::kAlreadyExists, "project {} already exists", project.name);
+  HIVEFS_TRY(CheckNesting(project));
   return CheckProjectCount(projects_.size());
+}
+
+// Each project's parent has a name, so the rule for direct children holds at any depth.
+Status ProjectCatalog::CheckNesting(const ProjectInfo& project) const {
+  const ProjectInfo* parent = FindProject(project.parent);
+  if (project.parent != kRootProject && parent == nullptr) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "the surrounding project has no name; see `hivefs project list`, and name it "
+                     "first with `hivefs project create`");
+  }
+  const auto refuse = [](const ProjectInfo& inner, const ProjectInfo& outer) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "project {} is inside project {}, and a project inside a scratch project must "
+                     "be --scratch too: no snapshot of the pool would have a path to it",
+                     inner.name, outer.name);
+  };
+  if (!project.is_scratch)
+    return parent != nullptr && parent->is_scratch ? refuse(project, *parent) : Status();
+  for (const auto& [id, child] : projects_) {
+    if (project.id && child.parent == project.id && !child.is_scratch)
+      return refuse(child, project);
+  }
+  return {};
 }
 
 const ProjectInfo* ProjectCatalog::FindProject(ProjectId id) const {

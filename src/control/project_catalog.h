@@ -19,12 +19,16 @@ class ProjectCatalog {
  public:
   explicit ProjectCatalog(ShardStore& store) : store_(store) { LoadFromStore(); }
 
-  // Returns false if CheckAddition fails. A change of an unknown project has no effect.
+  // Returns false if CheckAddition or CheckNesting fails. A change of an unknown project has no
+  // effect.
   bool ApplyCommand(const ProjectCatalogCommand& command);
   void LoadFromStore();
   static bool IsCatalogKey(std::string_view key);
 
   Status CheckAddition(const ProjectInfo& project) const;
+  // Fails if a scratch project would contain one that is not, which would have no path in a
+  // snapshot of the pool. `project` has its new settings.
+  Status CheckNesting(const ProjectInfo& project) const;
   const std::map<ProjectId, ProjectInfo>& projects() const { return projects_; }
   // These return nullptr for an unknown project. A pointer is valid until the next command.
   const ProjectInfo* FindProject(ProjectId id) const;

@@ -20,23 +20,26 @@ ProjectDriver::ProjectDriver(ShardRouter& router, Replica& replica, ControlState
 
 Task<Result<ProjectInfo>> ProjectDriver::HandleRequest(AddProjectRequest request) {
   HIVEFS_CO_TRY(ValidateObjectName("project", request.name));
-  if (request.project == kRootProject)
+  if (request.project == kRootProject && !request.is_check_only)
     co_return MakeError(ErrorCode::kInvalidArgument, "the project id must not be 0");
   HIVEFS_CO_TRY(co_await AdmitChange());
   const ProjectInfo* known = catalog_.FindProject(request.project);
   if (known != nullptr && known->name == request.name) co_return *known;
   ProjectInfo project{.id = request.project,
                       .name = std::move(request.name),
-                      .last_earlier_snapshot = state_.snapshots().last_number()};
+                      .last_earlier_snapshot = state_.snapshots().last_number(),
+                      .parent = request.parent};
   request.settings.ApplyTo(project);
   HIVEFS_CO_TRY(catalog_.CheckAddition(project));
-  HIVEFS_CO_TRY(co_await CommitChange({.added_project = project}));
+  if (!request.is_check_only) HIVEFS_CO_TRY(co_await CommitChange({.added_project = project}));
   co_return project;
 }
 
 Task<Result<ProjectInfo>> ProjectDriver::HandleRequest(ChangeProjectRequest request) {
   HIVEFS_CO_TRY(co_await AdmitChange());
-  HIVEFS_CO_TRY(GetProject(request.project));
+  ProjectInfo changed = HIVEFS_CO_TRY(GetProject(request.project));
+  request.change.ApplyTo(changed);
+  HIVEFS_CO_TRY(catalog_.CheckNesting(changed));
   co_await poll_.PollAllShards(kFullPollTimeout);
   HIVEFS_CO_TRY(co_await CommitChange({.change = std::pair(request.project, request.change)}));
   HIVEFS_CO_TRY(co_await UpdateQuotaStates());

@@ -56,6 +56,7 @@ struct ProjectInfo {
   bool is_scratch = false;  // New snapshots of the pool omit it.
   QuotaState quota_state = QuotaState::kAvailable;
   SnapshotNumber last_earlier_snapshot;  // The pool's snapshots up to this one precede the project.
+  ProjectId parent;                      // That of the root's directory. No rename changes it.
 };
 
 // An absent field stays unchanged.
@@ -146,6 +147,8 @@ struct AddProjectRequest {
   ProjectId project;
   std::string name;
   ProjectChange settings;
+  ProjectId parent;            // See ProjectInfo.
+  bool is_check_only = false;  // It precedes the creation of the root, and `project` is 0.
 };
 
 // Returns once connected hosts enforce the new limits.

@@ -115,3 +115,22 @@ def test_differences_have_only_the_projects_of_their_snapshots(cluster, mounts):
 
     assert list_added_paths("pool-first", "pool-second") == ["/dragon/second", "/second"]
     assert list_added_paths("first", "second", "--project=dragon") == ["/second"]
+
+
+def test_scratch_project_contains_only_scratch_projects(cluster, mounts):
+    cause = "must be --scratch too"
+    cluster.run_admin("project", "create", "outer", "outer", "--scratch")
+    assert cause in get_error(cluster, "project", "create", "middle", "outer/sub/middle")
+    assert os.listdir(mounts[0] / "outer/sub") == []
+    cluster.run_admin("project", "create", "middle", "outer/sub/middle", "--scratch")
+    cluster.run_admin("project", "create", "inner", "outer/sub/middle/inner", "--scratch")
+    names = ("outer", "middle", "inner")
+    for index, name in enumerate(names):
+        for nested_name in names[index + 1 :]:
+            assert cause in get_error(cluster, "project", "set", nested_name, "--no-scratch")
+        cluster.run_admin("project", "set", name, "--no-scratch")
+    for name in ("outer", "middle"):
+        assert cause in get_error(cluster, "project", "set", name, "--scratch")
+    write_file(mounts[0] / "outer/sub/middle/inner/file", b"kept")
+    cluster.run_admin("snapshot", "create", "pool")
+    assert (mounts[1] / ".snapshots/pool/outer/sub/middle/inner/file").read_bytes() == b"kept"

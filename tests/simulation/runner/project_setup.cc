@@ -10,9 +10,9 @@ Task<Status> CreateWorkloadProjects(WorkloadContext& context,
     if (!workload->needs_project && context.random().GenerateBool(0.2)) continue;
     const std::string& path = workload->directory();
     // With a limit that is never reached, hosts and the control leader still do their part.
-    const ProjectChange settings{
-        .max_bytes = uint64_t{1} << 50,
-        .is_scratch = path != "/snapshot" && context.random().GenerateBool(0.3)};
+    const ProjectChange settings{.max_bytes = uint64_t{1} << 50,
+                                 .is_scratch = path != "/snapshot" && !workload->needs_project &&
+                                               context.random().GenerateBool(0.3)};
     const ProjectInfo project = HIVEFS_CO_TRY(co_await CreateProject(
         context.cluster().router(), path.substr(1), path, settings, kNoDeadline));
     workload->set_project(project.id);
