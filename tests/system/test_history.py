@@ -69,6 +69,7 @@ def run_all_faults(audit, schedule, seconds):
         schedule.run_quorum_loss()
         schedule.run_round()
     assert_promises_hold(audit, "visibility")
+    assert audit.faults.counts["shard_split"] > 0
 
 
 def test_promises_hold_under_all_faults(start_audit, pytestconfig):

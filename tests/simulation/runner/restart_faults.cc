@@ -115,10 +115,10 @@ Task<Status> FaultSchedule::CheckPlannedStop() {
       HIVEFS_CO_TRY(co_await cluster_.router().Call(kControlShard, CheckPlacementRequest{}));
   node.Start();
   context_.EndDisconnection(node.name());
-  // A shard may have reached its split size just before the stop, and then its halves may move.
-  if (placement.map.chunk_shards.size() != expected_map.chunk_shards.size()) co_return Status();
   for (const ShardInfo* shard : placement.map.ListShards()) {
-    if (*shard == *expected_map.FindShard(shard->id)) continue;
+    // A shard may have reached its split size just before the stop.
+    const ShardInfo* expected = expected_map.FindShard(shard->id);
+    if (expected == nullptr || *shard == *expected) continue;
     context_.ReportViolation(
         "planned stop", fmt::format("shard {} moved while {} was stopped", shard->id, node.name()));
   }
