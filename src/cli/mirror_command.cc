@@ -96,7 +96,7 @@ Task<Status> RunMirrorCopy(MirrorPools pools, const MirrorArguments& arguments) 
     co_return Status();
   }
   fmt::print("{} snapshot {}: {} changed names and {} of new chunks.\n",
-             result.is_resumed ? "Finished the interrupted copy of" : "Copied",
+             result.is_resumed ? "Finished an interrupted copy, and copied" : "Copied",
              FormatCopy(result.snapshot), result.progress.link_count,
              FormatSize(result.progress.copied_bytes));
   if (!result.lacking_hosts.empty())

@@ -154,8 +154,10 @@ def test_interrupted_copy_resumes_and_fences_its_predecessor(source, mirror):
     with start_partial_copy(mirror, source) as process:
         assert "no copy has completed" in get_error(mirror, "mirror", "promote")
         mirror.kill("node-0")
+        write_file(source.get_mount(0) / "later", b"later")
         report, _ = run_and_compare(mirror, source)
         assert report["is_resumed"] and report["copied_bytes"] < 190 * MIB
+        assert (source.get_mount(0) / ".snapshots" / report["snapshot"]["name"] / "later").exists()
         run_command("kill", "-CONT", process.pid)
         assert b"has taken over" in process.communicate(timeout=60)[1]
     mirror.start("node-0")
@@ -167,6 +169,20 @@ def test_interrupted_copy_resumes_and_fences_its_predecessor(source, mirror):
     assert not run_and_compare(mirror, source)[0]["is_resumed"]
     mirror.wait_until_healthy()
     mirror.assert_consistent()
+
+
+def test_a_file_that_grows_after_a_truncation_is_verified(source, mirror):
+    path = source.get_mount(0) / "image"
+    write_file(path, generate_bytes(4 * MIB, "first"))
+    run_and_compare(mirror, source)
+    # Only the mirror's map gets a segment at the second size, within an extent of the last write.
+    os.truncate(path, MIB)
+    os.truncate(path, 2 * MIB + 1)
+    run_and_compare(mirror, source)
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), generate_bytes(2 * MIB, "second"), MIB + 100)
+    run_and_compare(mirror, source)
+    query_mirror("verify", mirror, source)
 
 
 def test_updates_continue_after_the_removal_of_a_damaged_file(source, mirror):

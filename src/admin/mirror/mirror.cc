@@ -131,19 +131,10 @@ Task<Status> DiscardPartialCopy(MirrorWriter& writer, MirrorState& state, Snapsh
   co_return co_await writer.SetState(state);
 }
 
-}  // namespace
-
-Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror) {
-  const ShardId shard = mirror.GetShardMap()->GetMetadataShard(kRootInode).id;
-  auto reply = HIVEFS_CO_TRY(co_await CallForMirror(mirror, shard, GetMirrorStateRequest{}));
-  if (reply.state) co_return *std::move(reply.state);
-  co_return MakeError(ErrorCode::kFailedPrecondition,
-                      "the pool of --config is not a mirror, or has been promoted");
-}
-
-Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
-                                        ShardRouter& source, size_t keep_count,
-                                        StepCallback report_step) {
+// Finishes an interrupted copy, or else copies a new snapshot of `source`.
+Task<Result<MirrorRunResult>> CopySnapshot(Environment& environment, ShardRouter& mirror,
+                                           ShardRouter& source, size_t keep_count,
+                                           StepCallback report_step) {
   report_step("preparing the mirror");
   MirrorWriter writer(environment, mirror);
   MirrorState state = HIVEFS_CO_TRY(co_await BeginMirrorRun(writer, mirror, source));
@@ -196,6 +187,33 @@ Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& m
   HIVEFS_CO_TRY(co_await RemoveEarlierCopies(source, prefix, state.base.name, 1));
   co_return MirrorRunResult{state.base, ListLackingHostNames(*target), writer.progress(),
                             is_resumed, target->omitted_projects.size()};
+}
+
+}  // namespace
+
+Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror) {
+  const ShardId shard = mirror.GetShardMap()->GetMetadataShard(kRootInode).id;
+  auto reply = HIVEFS_CO_TRY(co_await CallForMirror(mirror, shard, GetMirrorStateRequest{}));
+  if (reply.state) co_return *std::move(reply.state);
+  co_return MakeError(ErrorCode::kFailedPrecondition,
+                      "the pool of --config is not a mirror, or has been promoted");
+}
+
+Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
+                                        ShardRouter& source, size_t keep_count,
+                                        StepCallback report_step) {
+  const MirrorRunResult first =
+      HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
+  if (!first.is_resumed) co_return first;
+  // The resumed snapshot lacks the writes between its creation and this call.
+  MirrorRunResult result =
+      HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
+  if (result.is_resumed)
+    co_return Status(ErrorCode::kFenced, "another mirror command has taken over");
+  result.is_resumed = true;
+  result.progress.link_count += first.progress.link_count;
+  result.progress.copied_bytes += first.progress.copied_bytes;
+  co_return result;
 }
 
 Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& source) {

@@ -12,7 +12,7 @@ struct MirrorRunResult {
   MirroredSnapshot snapshot;
   std::vector<std::string> lacking_hosts;
   MirrorProgress progress;
-  bool is_resumed = false;  // It has finished the copy of an earlier, interrupted run.
+  bool is_resumed = false;  // It has first finished the copy of an earlier, interrupted run.
   size_t omitted_project_count = 0;
 };
 
@@ -25,8 +25,8 @@ struct MirrorVerification {
 
 // Fails with kFailedPrecondition unless the pool is a mirror.
 Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror);
-// Makes an unused pool a mirror. Copies a new snapshot of `source` to it, or finishes an
-// interrupted copy. The mirror then keeps its newest `keep_count` copies.
+// Makes an unused pool a mirror. Finishes any interrupted copy, and copies a new snapshot of
+// `source`. The mirror then keeps its newest `keep_count` copies.
 Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
                                         ShardRouter& source, size_t keep_count,
                                         StepCallback report_step);

@@ -24,17 +24,28 @@ bool HasImportedFields(const Inode& inode, const ImportedInode& imported) {
          inode.xattrs == imported.xattrs;
 }
 
+// True if the sorted `extents` map all of `expected` to the same chunk bytes. A file map can store
+// one extent in several parts, depending on its earlier truncations.
+bool ContainsExtent(const std::vector<Extent>& extents, const Extent& expected) {
+  uint64_t offset = expected.file_offset;
+  for (auto part = std::ranges::upper_bound(extents, offset, {}, &Extent::GetEnd);
+       offset < expected.GetEnd(); ++part) {
+    if (part == extents.end() || part->file_offset > offset) return false;
+    const uint64_t end = std::min(part->GetEnd(), expected.GetEnd());
+    if (part->Clip(offset, end) != expected.Clip(offset, end)) return false;
+    offset = end;
+  }
+  return true;
+}
+
 // Returns the updates of [begin, end) that turn the sorted extents `actual` into `expected`. Each
 // has at most one extent. From `known_end` on, `actual` is incomplete.
 std::vector<RangeUpdate> ListRangeUpdates(const std::vector<Extent>& expected,
                                           const std::vector<Extent>& actual, uint64_t begin,
                                           uint64_t end, uint64_t known_end) {
   std::vector<RangeUpdate> updates;
-  const auto find_after = [&](uint64_t offset) {
-    return std::ranges::upper_bound(actual, offset, {}, &Extent::GetEnd);
-  };
   const auto clear_range = [&](uint64_t hole_end) {
-    const auto next = find_after(begin);
+    const auto next = std::ranges::upper_bound(actual, begin, {}, &Extent::GetEnd);
     if (begin < hole_end &&
         (hole_end > known_end || (next != actual.end() && next->file_offset < hole_end))) {
       updates.push_back({begin, hole_end - begin});
@@ -44,8 +55,7 @@ std::vector<RangeUpdate> ListRangeUpdates(const std::vector<Extent>& expected,
     if (whole.file_offset >= end) break;
     const Extent extent = whole.Clip(begin, end);
     clear_range(extent.file_offset);
-    if (const auto found = find_after(extent.file_offset);
-        found == actual.end() || *found != extent)
+    if (!ContainsExtent(actual, extent))
       updates.push_back({extent.file_offset, extent.length, {extent}});
     begin = extent.GetEnd();
   }
