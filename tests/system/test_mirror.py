@@ -171,18 +171,12 @@ def test_interrupted_copy_resumes_and_fences_its_predecessor(source, mirror):
     mirror.assert_consistent()
 
 
-def test_a_file_that_grows_after_a_truncation_is_verified(source, mirror):
-    path = source.get_mount(0) / "image"
-    write_file(path, generate_bytes(4 * MIB, "first"))
-    run_and_compare(mirror, source)
-    # Only the mirror's map gets a segment at the second size, within an extent of the last write.
-    os.truncate(path, MIB)
-    os.truncate(path, 2 * MIB + 1)
-    run_and_compare(mirror, source)
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), generate_bytes(2 * MIB, "second"), MIB + 100)
-    run_and_compare(mirror, source)
-    query_mirror("verify", mirror, source)
+def test_a_file_that_shrinks_and_grows_is_verified(source, mirror):
+    """Only the mirror truncates the file at 2 MiB, and so divides a later extent there."""
+    for index, size in enumerate((4 * MIB, 2 * MIB, 4 * MIB)):
+        write_file(source.get_mount(0) / "image", generate_bytes(size, f"version-{index}"))
+        run_and_compare(mirror, source)
+        query_mirror("verify", mirror, source)
 
 
 def test_updates_continue_after_the_removal_of_a_damaged_file(source, mirror):

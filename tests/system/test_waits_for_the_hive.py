@@ -47,11 +47,11 @@ def test_umount_does_not_wait_in_statfs(paused_cluster):
     assert not os.path.ismount(mount)
 
 
-def kill_holder_of_only_intact_copy(start_cluster, content, **options):
+def kill_holder_of_only_intact_copy(start_cluster, redundancy, content, **options):
     cluster = start_cluster(metadata_shards=1, chunk_shards=1, dead_node_timeout="1s", **options)
     write_file(cluster.get_mount(0) / "file", content)
     cluster.drain(0)
-    replicas = locate_replicas(cluster, "file")
+    replicas = locate_replicas(cluster, redundancy, "file")
     holder = next(part for part in replicas[0]["path"].split("/") if part.startswith("node-"))
     for replica in replicas:
         if f"/{holder}/" not in replica["path"]:
@@ -60,9 +60,9 @@ def kill_holder_of_only_intact_copy(start_cluster, content, **options):
     return cluster, holder
 
 
-def test_a_read_waits_for_the_node_with_the_only_intact_copy(start_cluster):
+def test_a_read_waits_for_the_node_with_the_only_intact_copy(start_cluster, redundancy):
     content = generate_bytes(MIB)
-    cluster, holder = kill_holder_of_only_intact_copy(start_cluster, content)
+    cluster, holder = kill_holder_of_only_intact_copy(start_cluster, redundancy, content)
     with ThreadPoolExecutor(1) as pool:
         read = pool.submit((cluster.get_mount(1) / "file").read_bytes)
         wait([read], timeout=20)
@@ -70,8 +70,9 @@ def test_a_read_waits_for_the_node_with_the_only_intact_copy(start_cluster):
         assert read.result() == content
 
 
-def test_a_waiting_read_fails_once_the_loss_is_accepted(start_cluster):
-    cluster, holder = kill_holder_of_only_intact_copy(start_cluster, generate_bytes(MIB), nodes=4)
+def test_a_waiting_read_fails_once_the_loss_is_accepted(start_cluster, redundancy):
+    content = generate_bytes(MIB)
+    cluster, holder = kill_holder_of_only_intact_copy(start_cluster, redundancy, content, nodes=4)
     with ThreadPoolExecutor(1) as pool:
         read = pool.submit((cluster.get_mount(1) / "file").read_bytes)
         try:
