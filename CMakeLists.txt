@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 
-# The coroutine code needs Clang 19 or later (journal/001-concurrency-model.md).
+# The coroutine code needs Clang 19 or later (journal/decisions/001-concurrency-model.md).
 if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_C_COMPILER clang-19)
   set(CMAKE_CXX_COMPILER clang++-19)

@@ -85,7 +85,7 @@ simulation-test: build-tests
 	build/simulator --kind=kernel --count=600 --jobs=$(JOBS)
 	build/simulator --erasure-coded --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 
-# Most of these tests wait more than they compute (journal/1000-concurrent-checks.md).
+# Most of these tests wait more than they compute (journal/decisions/1000-concurrent-checks.md).
 system-test: build-tests previous-release
 	$(PYTEST) --cores-per-worker=2
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the data rows of docs/performance.md, and prints one JSON object for each.
+"""Runs the data rows of docs/reference/performance.md, and prints one JSON object for each.
 
 Each row gets a new hivefs cluster with 4 hosts and default settings, unless --mounts names the
 mount points of any filesystem.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a scenario on a pool whose nodes and hosts are on separate machines (docs/scale.md).
+"""Runs a scenario with nodes and hosts on separate machines (docs/reference/scale.md).
 
 `configure` creates DIRECTORY. Copy it to every machine, and start node N on its machine with
 `hivefs cluster start DIRECTORY node-N`. Then run the same scenario on all host machines, whose

@@ -1,5 +1,5 @@
 # A unity build compiles several source files as one, so the templates that they share are
-# instantiated and optimized once (journal/227-build-time.md).
+# instantiated and optimized once (journal/decisions/227-build-time.md).
 option(CMAKE_UNITY_BUILD "Compile in batches; OFF rebuilds faster after an edit of one file" ON)
 
 # Bounds the time and memory of one compiler process.

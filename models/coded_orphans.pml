@@ -1,5 +1,6 @@
-/* The recovery of a chunk whose erasure-coded index is lost or outdated (docs/erasure-coding.md),
- * with the code 2+1. The containers of each node hold any subset of its fragments of two encodings,
+/* The recovery of a chunk whose erasure-coded index is lost or outdated
+ * (docs/development/erasure-coding.md), with the code 2+1.
+ * The containers of each node hold any subset of its fragments of two encodings,
  * and the index names either encoding or neither. A readable chunk must stay readable while each
  * node verifies and compacts its containers on its own.
  * Each BUG_* macro removes one rule; models/check expects a violation for each. */

@@ -1,5 +1,6 @@
-/* The write path, repair and moves of an erasure-coded shard (docs/erasure-coding.md), for one hash
- * with the code 2+1. It covers two encodings, late requests, lagging members, snapshots and one wiped
+/* The write path, repair and moves of an erasure-coded shard
+ * (docs/development/erasure-coding.md), for one hash with the code 2+1.
+ * It covers two encodings, late requests, lagging members, snapshots and one wiped
  * node. One scenario adds a conversion, a deletion and a leader change, and the other two moves, of
  * which the second can reverse the first or give its source another position.
  * An entry commits at once, and all nodes have the same shard map.

@@ -1,4 +1,4 @@
-/* The set of nodes that a restarted replica must ask (docs/consensus.md).
+/* The set of nodes that a restarted replica must ask (docs/development/consensus.md).
  *
  * One log holds a sequence of membership changes among five nodes. Each change
  * moves at most one voter, promotes only learners, and follows the commit of

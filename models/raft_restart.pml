@@ -1,4 +1,4 @@
-/* The restart rule of docs/consensus.md for three fixed voters. Node 0 is
+/* The restart rule of docs/development/consensus.md for three fixed voters. Node 0 is
  * restored once to any earlier state of its disk, the empty one included. Any
  * node may also lose power once. A leader replicates entries before its own
  * sync. A vote or acknowledgement may be counted any time after it was given,

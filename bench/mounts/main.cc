@@ -1,4 +1,4 @@
-// Benchmarks a shared filesystem through its mount points alone (docs/benchmarks.md).
+// Benchmarks a shared filesystem through its mount points alone (docs/development/benchmarks.md).
 
 #include <sys/stat.h>
 

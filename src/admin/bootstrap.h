@@ -1,6 +1,6 @@
 #pragma once
 
-// The one-time start of the shards that have a sole voter (docs/consensus.md#bootstrap).
+// The one-time start of shards with a sole voter (docs/development/consensus.md#bootstrap).
 
 #include "admin/pool_status.h"
 #include "config/config.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-// Metrics in the Prometheus text format (docs/monitoring.md).
+// Metrics in the Prometheus text format (docs/administration/monitoring.md).
 
 #include <string>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The JSON and text forms of a PoolStatus (docs/monitoring.md).
+// The JSON and text forms of a PoolStatus (docs/administration/monitoring.md).
 
 #include "admin/formatting.h"
 #include "admin/pool_status.h"

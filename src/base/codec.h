@@ -15,7 +15,7 @@
 //   any other aggregate               field count, fields in declaration order
 //
 // Declaration order is therefore the format. Absent trailing fields keep their default values. See
-// docs/formats/evolution.md for the changes that are allowed.
+// docs/development/formats/evolution.md for the changes that are allowed.
 
 #include <algorithm>
 #include <array>

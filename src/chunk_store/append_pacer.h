@@ -9,7 +9,7 @@ namespace hivefs {
 
 // Decides when a container writer starts its next group. With many shards, appends arrive one chunk
 // at a time, and each group costs two syncs and four wakeups. So under a sustained load, appends
-// wait briefly for others (journal/1322-append-pacing.md).
+// wait briefly for others (journal/decisions/1322-append-pacing.md).
 class AppendPacer {
  public:
   static constexpr Duration kGroupInterval = 5ms;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The Raft commands of a chunk shard: docs/formats/chunk-index.md.
+// The Raft commands of a chunk shard: docs/development/formats/chunk-index.md.
 
 #include <optional>
 #include <variant>

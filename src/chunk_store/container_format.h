@@ -1,6 +1,6 @@
 #pragma once
 
-// The layout of a container file: docs/formats/container.md.
+// The layout of a container file: docs/development/formats/container.md.
 
 #include <memory>
 #include <optional>

@@ -8,7 +8,7 @@ namespace hivefs {
 
 // Slows a leader's proposals to the rate of its slowest working follower, which would otherwise
 // miss chunks faster than it repairs them. The rate falls gradually, so that hosts can shrink their
-// backlogs, and a follower that has just failed stalls nothing (journal/166-lagging-replicas.md).
+// backlogs, and a failed follower stalls nothing (journal/decisions/166-lagging-replicas.md).
 class ReplicationPacer {
  public:
   explicit ReplicationPacer(Replica& replica);

@@ -30,7 +30,7 @@ struct UploadBatch {
 };
 
 // Merges the uploads of one shard into batches, because a log entry costs the nodes more than
-// 100 KiB of chunk bytes do (journal/1302-merging-uploads.md).
+// 100 KiB of chunk bytes do (journal/decisions/1302-merging-uploads.md).
 class UploadBatcher {
  public:
   using CommitFunction = std::function<Task<Status>(StoreChunksCommand, BufferList chunk_bytes)>;

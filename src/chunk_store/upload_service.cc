@@ -12,7 +12,7 @@ namespace {
 
 // The claim of an upload that has arrived. Callers use odd ids.
 constexpr uint64_t kArrivedClaimId = 2;
-// Halves the queues that a replay storm builds in the network (journal/163-storm-bystanders.md).
+// Halves the network queues of a replay storm (journal/decisions/163-storm-bystanders.md).
 constexpr uint64_t kReplayCreditFactor = 2;
 // A host that wrote while it had the hive to itself cannot drain its backlog with an equal share.
 constexpr Duration kOverdueAge = 2s;

@@ -9,7 +9,7 @@
 namespace hivefs {
 
 // Sizes the bytes that a node lets hosts upload at once, so that uploads wait in its fair queue and
-// not in front of the disks (journal/1303-upload-window.md). It does no I/O.
+// not in front of the disks (journal/decisions/1303-upload-window.md). It does no I/O.
 //
 // The window shrinks while uploads exceed a target latency. Distant followers or slow syncs can
 // exceed any fixed target with no queue at all. So the window periodically returns to its minimum,

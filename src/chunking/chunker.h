@@ -1,6 +1,6 @@
 #pragma once
 
-// Splits a byte stream into hashed chunks and holes (docs/formats/chunking.md).
+// Splits a byte stream into hashed chunks and holes (docs/development/formats/chunking.md).
 //
 // The functions keep no state. The input starts at a boundary. The result covers the prefix whose
 // boundaries no later byte can change; the caller passes the remainder again, followed by more

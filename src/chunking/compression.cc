@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kMinCompressibleSize = 128;
 // Binaries then take 3% more bytes than at level 3, for two thirds of its CPU time. The level's own
-// minimum match length of 6 would make that 5% (journal/1301-zstd-on-hosts.md).
+// minimum match length of 6 would make that 5% (journal/decisions/1301-zstd-on-hosts.md).
 constexpr int kZstdLevel = 1;
 constexpr int kZstdMinMatchLength = 5;
 

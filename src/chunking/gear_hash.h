@@ -1,6 +1,6 @@
 #pragma once
 
-// The rolling hash that selects chunk boundaries (docs/formats/chunking.md).
+// The rolling hash that selects chunk boundaries (docs/development/formats/chunking.md).
 
 #include <cstdint>
 #include <optional>

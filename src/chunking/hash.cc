@@ -1,6 +1,6 @@
 // Builds the BLAKE3 tree from the library's compression kernels. The library's own hasher splits an
 // input into subtrees whose sizes are powers of two, which leaves most vector lanes empty for the
-// odd sizes of content-defined chunks (journal/071-hashing.md).
+// odd sizes of content-defined chunks (journal/decisions/071-hashing.md).
 
 #include "chunking/hash.h"
 

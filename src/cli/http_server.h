@@ -1,6 +1,6 @@
 #pragma once
 
-// The read-only HTTP endpoints of nodes and mounts (docs/monitoring.md).
+// The read-only HTTP endpoints of nodes and mounts (docs/administration/monitoring.md).
 
 #include <functional>
 #include <memory>

@@ -13,10 +13,10 @@
 namespace hivefs {
 
 // The program starts without transparent huge pages, because partly used ones cost up to 8 MiB
-// (journal/161-host-density.md).
+// (journal/decisions/161-host-density.md).
 void EnableHugePages();
 // Makes the allocator keep freed memory for a minute instead of 10 s. Faulting a huge page in again
-// costs more than receiving its bytes (journal/131-cost-per-byte.md).
+// costs more than receiving its bytes (journal/decisions/131-cost-per-byte.md).
 void RetainFreedMemory();
 
 // Creates the environment that `config` describes (credential, thread counts, fault injection), and

@@ -23,7 +23,7 @@ constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kDefaultHostCount = 2;
 constexpr uint32_t kDefaultReplicaCount = 3;
 // Each cluster listens on a random loopback address of its own, below the ephemeral port range, so
-// its ports stay free while it is down (journal/052-local-cluster.md).
+// its ports stay free while it is down (journal/decisions/052-local-cluster.md).
 constexpr uint32_t kFirstNodePort = 17400;
 constexpr uint32_t kFirstNodeHttpPort = 19400;
 constexpr uint32_t kFirstHostHttpPort = 21400;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The TOML file that --config names (docs/configuration.md). In the file, a relative path starts at
-// the file's directory; in these structs every path is absolute, or empty if it is not set.
+// The TOML file that --config names (docs/reference/configuration.md). In the file, a relative path
+// starts at the file's directory; in these structs every path is absolute, or empty if unset.
 
 #include <optional>
 #include <string>

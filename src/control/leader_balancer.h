@@ -14,7 +14,7 @@ struct LeaderMove {
 };
 
 // Decides which leaderships move: all of a slow node, a few of a node at which uploads queue, and
-// back to their preferred nodes (docs/control-plane.md). Performs no I/O.
+// back to their preferred nodes (docs/development/control-plane.md). Performs no I/O.
 class LeaderBalancer {
  public:
   // Call it once for each round of `reports`.

@@ -68,7 +68,7 @@ Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nod
 
 Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
   HIVEFS_TRY(CheckLayout(layout));
-  // Uploads are batched per shard, so a small pool gets few shards (journal/050-placement.md).
+  // Uploads batch per shard, so a small pool gets few shards (journal/decisions/050-placement.md).
   const auto node_count = static_cast<uint32_t>(layout.nodes.size());
   uint32_t metadata_count = layout.metadata_shard_count;
   if (metadata_count == 0)

@@ -10,7 +10,7 @@
 namespace hivefs {
 
 // Has the nodes probe each other, and compares the results, for as long as this node leads the
-// control group. It knows nothing of uploads or of Raft (journal/220-slow-nodes.md).
+// control group. It knows nothing of uploads or of Raft (journal/decisions/220-slow-nodes.md).
 class SlowNodeDetector {
  public:
   // `on_mark` runs when IsSlow has become true for a node.

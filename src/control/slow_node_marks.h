@@ -22,8 +22,8 @@ struct ProbeVerdict {
   bool exceeds_own_stall = false;    // That probe took much longer than the node has stalled.
 };
 
-// Decides from the rounds of probes which nodes are marked as slow (docs/control-plane.md).
-// Performs no I/O.
+// Decides from the rounds of probes which nodes are marked as slow
+// (docs/development/control-plane.md). Performs no I/O.
 class SlowNodeMarks {
  public:
   // Keeps the marks that an earlier control leader has put in `map`.

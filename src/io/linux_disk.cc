@@ -20,7 +20,7 @@ namespace {
 
 // tmpfs waits for no device, but io_uring gives each of its transfers to a kernel thread. Up to
 // this size, the copy on the loop costs less than the two wakeups
-// (journal/1683-inline-tmpfs-io.md).
+// (journal/decisions/1683-inline-tmpfs-io.md).
 constexpr size_t kMaxInlineTmpfsBytes = kMiB;
 
 // A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
@@ -107,7 +107,7 @@ class LinuxFile final : public File {
 
   Task<Status> WriteAndSync(uint64_t offset, BufferList data) override {
     // Without Linux commit 91562895f803 (6.7), ext4 completes a synchronous direct write before
-    // the new file size is durable (journal/130-io-and-rpc-review.md).
+    // the new file size is durable (journal/decisions/130-io-and-rpc-review.md).
     const uint64_t file_size = HIVEFS_CO_TRY(file_->GetSize());
     const WriteMode mode =
         offset + GetTotalSize(data) > file_size ? WriteMode::kSyncedAppend : WriteMode::kSynced;

@@ -13,9 +13,9 @@
 #include "io/stop_signal.h"
 #include "io/tls/network.h"
 
-// jemalloc's options (journal/024-page-faults-and-wakeups.md). By default it returns each buffer of
-// 8 MiB or more to the kernel at once, and gives each thread an arena with freed memory of its own.
-// It also trims a thread's cache after every 64 KiB, which is once for each chunk.
+// jemalloc's options (journal/decisions/024-page-faults-and-wakeups.md). By default it returns each
+// buffer of 8 MiB or more to the kernel at once, and gives each thread an arena with freed memory
+// of its own. It also trims a thread's cache after every 64 KiB, which is once for each chunk.
 extern "C" {
 const char* malloc_conf = "oversize_threshold:0,narenas:1,thp:always,tcache_gc_incr_bytes:2097152";
 }

@@ -12,7 +12,7 @@
 namespace hivefs {
 
 // Runs many loops on as few threads as their load needs, because waking a thread costs more than
-// most callbacks (journal/134-loop-scheduler.md). A loop runs on one thread at a time. Thread-safe.
+// most callbacks (journal/decisions/134). A loop uses one thread at once. Thread-safe.
 //
 // A thread is running loops, waiting for their events as the only poller, or parked. While there is
 // no poller, the running threads poll between time slices, and a watchdog adds a thread if they all

@@ -10,7 +10,7 @@ namespace hivefs {
 
 // Limits the large writes in the queue of one block device, behind which every sync and read waits.
 // The limit grows while writes take little longer than on the idle device, so a device that needs
-// concurrency gets it (journal/135-disk-queue-depth.md). Thread-safe.
+// concurrency gets it (journal/decisions/135-disk-queue-depth.md). Thread-safe.
 class QueueDepthLimiter {
  public:
   // A write needs a slot from the first size on, and is divided above the second.

@@ -52,7 +52,7 @@ void SetOption(int socket, int level, int option, int value) {
 }
 
 // BBR paces each segment with a timer, which costs CPU time and delays a burst on a local network
-// (journal/131-cost-per-byte.md). Any other system default stays, as does BBR if CUBIC is refused.
+// (journal/decisions/131-cost-per-byte.md). Other defaults stay, as does BBR if CUBIC is refused.
 void ReplaceBbrWithCubic(int socket) {
   constexpr std::string_view kCubic = "cubic";
   std::array<char, 32> name{};

@@ -1,6 +1,6 @@
 #pragma once
 
-// The small files that identify a node's disks and its pool (docs/formats/node-directory.md).
+// The files that identify a node's disks and its pool (docs/development/formats/node-directory.md).
 
 #include <map>
 #include <string>

@@ -35,7 +35,7 @@ struct ChunkEncoding {
   bool operator==(const ChunkEncoding&) const = default;
 };
 
-// One part of an erasure-coded chunk: docs/formats/fragments.md.
+// One part of an erasure-coded chunk: docs/development/formats/fragments.md.
 struct FragmentId {
   ChunkEncoding encoding;
   uint8_t data_count = 0;
@@ -93,7 +93,7 @@ struct OfferRequest {
   bool is_replay = false;          // The caller is replaying its journal.
   uint32_t age_ms = 0;             // Since the chunks were written.
   // With claim_id: 0, or at least the PrepareReply::gc_epoch of each chunk. It lets the leader
-  // answer without confirming its leadership (journal/133-offers-without-a-barrier.md).
+  // answer without confirming its leadership (journal/decisions/133-offers-without-a-barrier.md).
   uint64_t prepare_epoch = 0;
   // The caller cannot upload. A chunk that the leader lacks is then kStored if another replica has
   // it, kLost if none has, and kRepairing only while a replica that may have it is unreachable.

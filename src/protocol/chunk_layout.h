@@ -1,7 +1,7 @@
 #pragma once
 
-// Which member of an erasure-coded shard stores which record of a chunk: docs/erasure-coding.md. A
-// record is a whole copy or one fragment. A position is an index of ShardInfo::positions.
+// Which member of a coded shard stores which record of a chunk: docs/development/erasure-coding.md.
+// A record is a whole copy or one fragment. A position is an index of ShardInfo::positions.
 
 #include <optional>
 #include <span>

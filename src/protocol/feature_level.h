@@ -2,7 +2,7 @@
 
 // A feature level names the messages, log entries and stored formats of one release. A program
 // supports its own level and the preceding one, and uses only what the pool's levels permit
-// (docs/formats/evolution.md).
+// (docs/development/formats/evolution.md).
 
 #include <algorithm>
 #include <cstdint>

@@ -1,7 +1,7 @@
 #pragma once
 
 // From `hivefs mirror` to the metadata leaders of a mirror and of its source
-// (docs/mirror-internals.md). All are idempotent.
+// (docs/development/mirror-internals.md). All are idempotent.
 
 #include "protocol/snapshot_changes.h"
 

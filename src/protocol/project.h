@@ -1,7 +1,7 @@
 #pragma once
 
-// Requests about projects and their quotas (docs/project-internals.md). All are idempotent. Those
-// that change anything need CheckProjectLevels to pass.
+// Requests about projects and their quotas (docs/development/project-internals.md). All are
+// idempotent. Those that change anything need CheckProjectLevels to pass.
 
 #include <optional>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
-// The control leader's requests that take and delete a snapshot (docs/snapshot-internals.md). All
-// are idempotent. A shard refuses a step of a cut that is aborted or superseded with kConflict.
+// The control leader's idempotent requests for snapshots (docs/development/snapshot-internals.md).
+// A shard refuses a step of a cut that is aborted or superseded with kConflict.
 
 #include "protocol/metadata.h"
 #include "protocol/snapshot_id.h"

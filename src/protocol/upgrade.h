@@ -1,6 +1,6 @@
 #pragma once
 
-// The requests of a rolling upgrade (docs/formats/evolution.md). All are idempotent.
+// The requests of a rolling upgrade (docs/development/formats/evolution.md). All are idempotent.
 
 #include "protocol/shard_map.h"
 

@@ -1,4 +1,4 @@
-// RaftCore: what a replica does when its log and the leader's have forked (docs/consensus.md).
+// RaftCore: what a replica does if its log and the leader's fork (docs/development/consensus.md).
 
 #include "raft/core.h"
 #include "raft/recovery/history.h"

@@ -1,4 +1,4 @@
-// RaftCore: both sides of the restart rule (docs/consensus.md).
+// RaftCore: both sides of the restart rule (docs/development/consensus.md).
 
 #include "raft/core.h"
 

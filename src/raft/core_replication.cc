@@ -58,7 +58,7 @@ void RaftCore::SendLeaderMessages() {
 }
 
 // Asks only the fastest quorum of the previous round. Each tick resets that choice, and repeats
-// an unconfirmed round to all followers (journal/033-raft-cost.md).
+// an unconfirmed round to all followers (journal/decisions/033-raft-cost.md).
 void RaftCore::StartReadRound() {
   sent_read_round_ = ++round_;
   const bool has_read_quorum = GetQuorumValue(1, [](NodeId, const Progress& progress) {

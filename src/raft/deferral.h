@@ -8,8 +8,8 @@
 namespace hivefs {
 
 // Delays the leader's messages that no proposal waits for: commit notifications, and the entries
-// for a voter that receives only committed ones (journal/1320-deferred-messages.md). While entries
-// keep coming, each request announces the preceding commits, and such a voter gets them in batches.
+// for a voter that receives only committed ones (journal/decisions/1320-deferred-messages.md).
+// While entries keep coming, each request announces earlier commits; such a voter gets batches.
 class RaftDeferral {
  public:
   // The longest delay. Batches are sent at its multiples, so that the groups of a node share socket

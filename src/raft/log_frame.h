@@ -1,6 +1,6 @@
 #pragma once
 
-// The unit in which the shared log is written and synced (docs/formats/raft-log.md).
+// The unit in which the shared log is written and synced (docs/development/formats/raft-log.md).
 
 #include <span>
 #include <vector>

@@ -9,7 +9,7 @@
 namespace hivefs {
 
 // Finds the peers at which chunk bytes queue, from the requests of all shards that one node leads
-// (journal/1661-late-followers.md). Thread-safe, and does no I/O.
+// (journal/decisions/1661-late-followers.md). Thread-safe, and does no I/O.
 //
 // A peer is late while it has left a request unanswered for several times the median latency. It
 // then gets no further bytes that another node can take, answers its queue, and is no longer late.

@@ -18,10 +18,10 @@ namespace hivefs {
 //
 // Packet loss stalls single connections. So when a peer's heartbeat is overdue, the monitor asks
 // the peer and other nodes for later ones. They know of none if the peer has failed, which is
-// therefore detected no later (journal/160-elections-under-load.md).
+// therefore detected no later (journal/decisions/160-elections-under-load.md).
 //
 // In a large pool, it monitors only the peers that are linked, silent or recently queried. Any
-// other peer counts as alive (journal/1321-sparse-heartbeats.md).
+// other peer counts as alive (journal/decisions/1321-sparse-heartbeats.md).
 class RaftPeerMonitor {
  public:
   // `on_change` runs on the constructing loop after GetPeerLink or IsPeerCongested has changed.

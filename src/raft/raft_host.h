@@ -72,8 +72,8 @@ struct RaftGroupSplit {
 // All Raft replicas of one node, with their shared log and heartbeats. Use it on the main loop.
 //
 // A member is identified by its NodeId alone. An empty, damaged or restored disk needs no
-// membership change: every opened replica first recovers (docs/consensus.md). So a new group elects
-// its first leader once all of its initial voters have opened it.
+// membership change: every opened replica first recovers (docs/development/consensus.md). So a new
+// group elects its first leader once all of its initial voters have opened it.
 class RaftHost {
  public:
   // Recovers the log, and starts no group. The host owns the keys of `store` that start with 'R'.

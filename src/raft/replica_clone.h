@@ -1,7 +1,7 @@
 #pragma once
 
 // The stored half of a split: each child gets a copy of the parent's replica, and continues its log
-// (docs/consensus.md#splits).
+// (docs/development/consensus.md#splits).
 
 #include <functional>
 #include <string_view>

@@ -1,6 +1,6 @@
 #pragma once
 
-// Raft's keys and values in the node's key-value store (docs/formats/raft-log.md).
+// Raft's keys and values in the node's key-value store (docs/development/formats/raft-log.md).
 
 #include <string>
 

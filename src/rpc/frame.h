@@ -1,6 +1,6 @@
 #pragma once
 
-// The framing of a connection (docs/formats/wire.md).
+// The framing of a connection (docs/development/formats/wire.md).
 
 #include <array>
 #include <bit>

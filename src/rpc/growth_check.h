@@ -8,8 +8,8 @@
 namespace hivefs {
 
 // Keeps hosts from using a node that was restored from before the pool grew
-// (docs/consensus.md#what-hosts-remember). It compares values of ShardMap::last_node_id, which only
-// a restore lowers, and which an accepted loss raises above those of all abandoned histories.
+// (docs/development/consensus.md#what-hosts-remember). It compares ShardMap::last_node_id, which
+// only a restore lowers, and which an accepted loss raises above that of each abandoned history.
 class RpcGrowthCheck {
  public:
   // The process has adopted a map.

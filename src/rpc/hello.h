@@ -11,7 +11,7 @@ namespace hivefs {
 struct Hello {
   FeatureLevel level = kLevel0;  // The highest that the sender supports.
   // The highest ShardMap::last_node_id that the sender knows
-  // (docs/consensus.md#what-hosts-remember).
+  // (docs/development/consensus.md#what-hosts-remember).
   Extension<NodeId> last_node_id;
 };
 

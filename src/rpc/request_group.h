@@ -1,8 +1,8 @@
 #pragma once
 
-// Request groups (docs/formats/wire.md#request-groups). A transfer calls many shards of one node.
-// Sending those requests together, and then their replies, costs the node one socket read, one
-// socket write and one wakeup of each thread, instead of one for each shard.
+// Request groups (docs/development/formats/wire.md#request-groups). A transfer calls many shards of
+// one node. Sending those requests together, and then their replies, costs the node one socket
+// read, one socket write and one wakeup of each thread, instead of one for each shard.
 
 #include <memory>
 #include <optional>

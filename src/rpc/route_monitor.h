@@ -7,7 +7,7 @@
 namespace hivefs {
 
 // Routes the connections to an unreachable node through a node that reaches it, until the direct
-// link works again (journal/113-relays.md). It belongs to the main loop.
+// link works again (journal/decisions/113-relays.md). It belongs to the main loop.
 //
 // A relay is first asked over an existing connection, so a failed node causes no handshake.
 class RpcRouteMonitor {

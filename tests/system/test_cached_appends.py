@@ -193,7 +193,7 @@ def test_growth_exposes_no_page_that_an_append_has_left_beyond_the_size(start_cl
 
 @contextlib.contextmanager
 def open_in_full_pool(path, flags):
-    """`close` may give ENOSPC if the journal is full too (docs/data-path.md)."""
+    """`close` may give ENOSPC if the journal is full too (docs/development/data-path.md)."""
     descriptor = os.open(path, flags)
     try:
         yield descriptor

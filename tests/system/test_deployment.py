@@ -1,4 +1,4 @@
-"""The Debian package, and the steps of docs/deployment.md in network namespaces."""
+"""The Debian package, and the steps of docs/getting-started/deployment.md in network namespaces."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Erasure-coded pools, through mounts and commands (docs/erasure-coding.md)."""
+"""Erasure-coded pools, through mounts and commands (docs/development/erasure-coding.md)."""
 
 import os
 

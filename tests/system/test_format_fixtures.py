@@ -117,7 +117,7 @@ def compute_crc32c(data):
 
 
 def clear_journal_origin(path):
-    """A mount would recognize an extracted journal as a copy (docs/formats/journal.md)."""
+    """A mount takes an extracted journal for a copy (docs/development/formats/journal.md)."""
     with open(path, "r+b") as journal:
         for offset in range(0, SUPERBLOCK_COUNT * BLOCK_SIZE, BLOCK_SIZE):
             block = bytearray(os.pread(journal.fileno(), BLOCK_SIZE, offset))

@@ -1,6 +1,6 @@
 """Compares the structs and enums that the program encodes with those of each release.
 
-The rules are in docs/formats/evolution.md. At a release, add its schemas with:
+The rules are in docs/development/formats/evolution.md. At a release, add its schemas with:
     python3 tests/system/test_format_schemas.py > tests/fixtures/schemas-VERSION.txt
 """
 

@@ -1,4 +1,4 @@
-"""The promises hold for applications on real mounts, under load and faults (docs/testing.md)."""
+"""The promises hold on real mounts, under load and faults (docs/development/testing.md)."""
 
 import random
 import time

@@ -1,4 +1,4 @@
-"""One sync confirms a write, and the mirror protects it (docs/formats/journal.md)."""
+"""One sync confirms a write, and the mirror protects it (docs/development/formats/journal.md)."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""`hivefs pool set --erasure-code` converts a running replicated pool (docs/erasure-coding.md)."""
+"""`pool set --erasure-code` converts a running pool (docs/development/erasure-coding.md)."""
 
 import pytest
 

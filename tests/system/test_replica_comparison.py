@@ -31,7 +31,7 @@ def delete_entry(cluster, node):
 
 
 def delete_chunk_entries(cluster, node):
-    """Rewrites the chunk table's log (docs/formats/chunk-index.md), and keeps the locations."""
+    """Rewrites the table's log (docs/development/formats/chunk-index.md), keeping the locations."""
     for key, log in list_stored_rows(cluster, node, b"w"):
         damaged_log = b""
         while log:

@@ -9,7 +9,7 @@
 
 namespace hivefs {
 
-// The components that only the replica of an erasure-coded shard uses: docs/erasure-coding.md. A
+// The components that only an erasure-coded shard uses: docs/development/erasure-coding.md. A
 // replicated shard has them too, because its pool can get a code at any time.
 class CodedShard {
  public:

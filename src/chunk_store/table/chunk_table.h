@@ -30,7 +30,7 @@ constexpr IndexMemory DivideIndexMemory(uint64_t memory_bytes) {
 }
 
 // Maps the hashes of one chunk shard replica to their replicated entries and local locations: a
-// log-structured merge tree for uniformly distributed keys (journal/150-chunk-table.md).
+// log-structured merge tree for uniformly distributed keys (journal/decisions/150-chunk-table.md).
 //
 // The memtable's log and the manifest of the runs are rows of the replica's local store, so a
 // change reaches the disk atomically with the other writes of the replica. As in that store,

@@ -1,6 +1,6 @@
 #pragma once
 
-// An immutable file of table rows in hash order (docs/formats/chunk-index.md).
+// An immutable file of table rows in hash order (docs/development/formats/chunk-index.md).
 
 #include <span>
 

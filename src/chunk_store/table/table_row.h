@@ -1,7 +1,7 @@
 #pragma once
 
 // A row of a ChunkTable, encoded alike in its log, its runs and snapshots
-// (docs/formats/chunk-index.md).
+// (docs/development/formats/chunk-index.md).
 
 #include <absl/functional/any_invocable.h>
 

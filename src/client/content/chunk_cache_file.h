@@ -11,7 +11,7 @@
 namespace hivefs {
 
 // A cache of chunks in one local file: a ring of their bytes, and a hash table of their positions
-// (docs/formats/chunk-cache.md). All calls block.
+// (docs/development/formats/chunk-cache.md). All calls block.
 //
 // Each read verifies the chunk's hash, so any content of the file is valid. That is why it needs no
 // sync, no recovery and no lock, and why several processes can use it at once.

@@ -44,9 +44,9 @@ class JournalReservation {
 };
 
 // A host's write-back log: a ring file of chunks and opaque metadata records
-// (docs/formats/journal.md). After a crash it holds a prefix of the appended records, which
-// includes all synced ones. After a failed write or sync, every Reserve and Sync fails. It belongs
-// to one loop, and outlives the tasks that it returns.
+// (docs/development/formats/journal.md). After a crash it holds a prefix of the appended records,
+// which includes all synced ones. After a failed write or sync, every Reserve and Sync fails. It
+// belongs to one loop, and outlives the tasks that it returns.
 class Journal {
  public:
   // Locks the file, creates it if it is absent or blank, recovers it, and durably starts a new

@@ -1,6 +1,6 @@
 #pragma once
 
-// The byte layout of a journal file (docs/formats/journal.md).
+// The byte layout of a journal file (docs/development/formats/journal.md).
 
 #include <array>
 #include <optional>
@@ -20,7 +20,7 @@ namespace hivefs {
 inline constexpr uint64_t kJournalSlotSize = 2 * kDiskBlockSize;
 inline constexpr uint64_t kJournalRingOffset = 2 * kJournalSlotSize;
 // The mirror follows the ring. Its two slots, written alternately, each hold a copy of one group. A
-// second sync costs about as much as a copy of this size (journal/1441-one-journal-sync.md).
+// second sync costs about as much as this copy (journal/decisions/1441-one-journal-sync.md).
 inline constexpr uint64_t kJournalMirrorSlotSize = 128 * kKiB;
 inline constexpr uint64_t kJournalMirrorSize = 2 * kJournalMirrorSlotSize;
 inline constexpr uint64_t kJournalEntryAlignment = 8;

@@ -14,7 +14,7 @@ namespace hivefs {
 // finds an entry, the call fails with EEXIST. If it fails, the kernel does not repeat the call.
 enum class LookupPurpose : uint8_t { kUnknown, kCreation, kOther };
 
-// Chooses the node of each directory in a reply (docs/kernel.md). It does no I/O.
+// Chooses the node of each directory in a reply (docs/development/kernel.md). It does no I/O.
 //
 // The kernel keeps one entry for each directory node, and moves it when a lookup finds the node
 // under another parent. During a rename between two directories that move fails with ESTALE, and

@@ -10,8 +10,8 @@
 
 namespace hivefs {
 
-// Decides how the kernel's pages and size of one regular file follow the file (docs/kernel.md). It
-// does no I/O: its owner reports events, and then carries out the results of TakeAction.
+// Decides how the kernel's pages and size of one regular file follow the file
+// (docs/development/kernel.md). No I/O: its owner reports events and runs TakeAction's results.
 //
 // The kernel pads a short READ reply with zeros, and zeroes the rest of the last page when a reply
 // changes its size. These rules keep such zeros from readers:

@@ -17,8 +17,8 @@
 
 namespace hivefs {
 
-// The names and attributes that the kernel may use without a request (docs/kernel.md). This class
-// does no I/O: its owner reports events, and carries out the result of TakeActions after each.
+// The names and attributes that the kernel may use without a request (docs/development/kernel.md).
+// It does no I/O: its owner reports events, and carries out the result of TakeActions after each.
 //
 // Attributes can be invalidated without a kernel lock, and names cannot. But the kernel checks a
 // directory's permissions before it uses any of its names. Hence the invariant: a directory's

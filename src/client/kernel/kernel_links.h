@@ -11,8 +11,8 @@
 
 namespace hivefs {
 
-// The nodes whose link count the kernel may be about to decrement (docs/kernel.md). This class does
-// no I/O.
+// The nodes whose link count the kernel may be about to decrement (docs/development/kernel.md).
+// This class does no I/O.
 class KernelLinks {
  public:
   using EntryKey = KernelGrants::EntryKey;

@@ -18,7 +18,7 @@ namespace hivefs {
 // Returns the st_blksize of a reply. No other reply has the result for a `marker` other than 0.
 uint32_t GetBlockSize(uint32_t mode, uint8_t marker = 0);
 
-// The mode and owners of each node in the kernel (docs/kernel.md). This class does no I/O.
+// The mode and owners of each node in the kernel (docs/development/kernel.md). It does no I/O.
 //
 // A permission check sends GETATTR, and then reads the node, not the reply. The kernel discards
 // that reply after an overlapping invalidation, write or other reply. So a GETATTR may be answered,

@@ -5,7 +5,7 @@
 namespace hivefs {
 
 // Recognizes a walk over a directory tree, and reads the listings that it will probably need next
-// (journal/146-tree-walks.md).
+// (journal/decisions/146-tree-walks.md).
 class TreePrefetcher {
  public:
   TreePrefetcher(InodeCache& inodes, ContentStore& contents, MetadataReader& reader)

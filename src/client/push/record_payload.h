@@ -1,6 +1,6 @@
 #pragma once
 
-// The payload of a metadata record in the journal (docs/formats/record-payload.md).
+// The payload of a metadata record in the journal (docs/development/formats/record-payload.md).
 
 #include <vector>
 

@@ -8,7 +8,7 @@ namespace hivefs {
 
 // The chunks that occur several times in the Prepares to one metadata shard. While an occurrence is
 // stored and keeps its Prepare, later ones share that Prepare and need no Offer. So a hot chunk
-// does not load its shard's leader (journal/162-hot-chunks.md).
+// does not load its shard's leader (journal/decisions/162-hot-chunks.md).
 class RepeatedChunks {
  public:
   // `chunks` were in one Prepare.

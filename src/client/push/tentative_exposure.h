@@ -5,7 +5,7 @@
 namespace hivefs {
 
 // Belongs to a record that exposes the hidden bytes of an append which may or may not have ended
-// (journal/822-synchronous-appends.md). The record and all later ones of its shard commit only
+// (journal/bugs/822-synchronous-appends.md). The record and all later ones of its shard commit only
 // after Resolve, or after the ShardPipeline's timeout.
 struct TentativeExposure {
   // True if a later record of the same call is durable. The record then exposes nothing.

@@ -37,7 +37,7 @@ constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // then confirms their chunks before the journal would have to take them.
 constexpr uint64_t kPipelineBatchCount = 4;
 constexpr Duration kPipelineWindow = 40ms;
-// A batch costs an Offer to nearly every chunk shard (journal/164-large-pool-batches.md).
+// A batch costs an Offer to nearly every chunk shard (journal/decisions/164-large-pool-batches.md).
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
 constexpr size_t kLargePoolShardCount = 24;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;

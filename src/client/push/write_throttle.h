@@ -12,8 +12,8 @@ namespace hivefs {
 inline constexpr uint64_t kChangeBacklogBytes = 2 * kKiB;
 
 // Decides when writers wait. It bounds the memory of data that is not journaled yet, and keeps a
-// connected host's backlog near half a second of its commits (journal/165-lag-control.md). It does
-// no I/O.
+// connected host's backlog near half a second of its commits
+// (journal/decisions/165-lag-control.md). It does no I/O.
 class WriteThrottle {
  public:
   WriteThrottle(uint64_t memory_bytes, size_t chunk_shard_count);

@@ -13,7 +13,7 @@ struct JournalContents {
 };
 
 // Empties an evicted, outdated or damaged journal, and gives it the id `successor`
-// (docs/host-recovery.md). Records are replayed where that is safe; the other files are exported to
+// (docs/administration/host-recovery.md). Records are replayed where safe; other files go to
 // /lost+found. The old id keeps the inodes that damage affects or, if it is outdated, all of them.
 //
 // `request` registers the journal's current mount epoch, which has no records. Needs all metadata

@@ -17,7 +17,7 @@ constexpr Duration kMaxReplayDelay = 5s;
 constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
 
 // Spreads the replays of a storm over the time that they can spare
-// (journal/167-replay-spreading.md).
+// (journal/decisions/167-replay-spreading.md).
 Duration ChooseReplayDelay(const ShardRegistrations& registrations, uint64_t backlog_bytes) {
   const auto reports_storm = [](const auto& entry) { return entry.second.is_mount_storm; };
   const Duration spare_time =

@@ -20,8 +20,8 @@ struct OwnershipLoss {
   std::set<InodeId> parents;
 };
 
-// Keeps a RecordPipeline able to commit (docs/host-recovery.md). It starts the replay, salvages an
-// evicted, outdated or damaged journal, and exports the files of records that cannot commit.
+// Keeps a RecordPipeline able to commit (docs/administration/host-recovery.md). It starts the
+// replay, salvages an evicted, outdated or damaged journal, and exports files that cannot commit.
 class JournalSupervisor {
  public:
   // No record may be appended for a lost ownership after `on_loss` has returned.

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a journal records of the shard map: the last node id (docs/consensus.md#what-hosts-remember)
-// and the revocations of nodes (docs/security.md).
+// What a journal records of the shard map: the revocations (docs/administration/security.md) and
+// the last node id (docs/development/consensus.md#what-hosts-remember).
 
 #include "client/journal/journal.h"
 #include "rpc/shard_router.h"

@@ -77,8 +77,8 @@ struct ReaderState {
   Duration cpu_time{};
 };
 
-// Answers what a FUSE request does not say about its calling thread (docs/kernel.md). Methods do
-// not block. This class itself inspects nothing, and tests override the answers that they need.
+// Answers what a FUSE request does not say about its calling thread (docs/development/kernel.md).
+// Methods do not block. This class itself inspects nothing, and tests override its answers.
 class CallerInspector {
  public:
   virtual ~CallerInspector() = default;

@@ -6,9 +6,9 @@
 
 namespace hivefs {
 
-// Keeps the kernel's pages and sizes of regular files coherent (docs/kernel.md). It owns a class
-// for each concern, and passes the events of the host and of the kernel's queue to them. Their
-// methods do nothing for a node that is no regular file. FileReply orders the steps of a reply.
+// Keeps the kernel's pages and sizes of regular files coherent (docs/development/kernel.md). It
+// owns a class for each concern, and passes them the events of the host and of the kernel's queue.
+// They ignore nodes of other file types. FileReply orders the steps of a reply.
 class FileCoherence final : public KernelFileCache {
  public:
   FileCoherence(Filesystem& filesystem, FuseDevice& device);

@@ -7,9 +7,9 @@
 
 namespace hivefs {
 
-// Fills the kernel's page cache from other threads than the reader's (journal/102-read-speed.md):
-// ahead of a sequential reader, which otherwise spends half of its time allocating pages, and
-// wherever random reads are dense.
+// Fills the kernel's page cache from other threads than the reader's
+// (journal/decisions/102-read-speed.md): ahead of a sequential reader, which otherwise spends half
+// of its time allocating pages, and wherever random reads are dense.
 class PagePrefetcher {
  public:
   struct Read {

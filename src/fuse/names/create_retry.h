@@ -9,7 +9,7 @@ namespace hivefs {
 
 // A create that finds another host's file can fail with ESTALE, after which the kernel repeats the
 // call once, on the same thread. This class makes that second attempt succeed
-// (journal/101-estale-retries.md).
+// (journal/decisions/101-estale-retries.md).
 class CreateRetryHandler {
  public:
   explicit CreateRetryHandler(Filesystem& filesystem) : filesystem_(filesystem) {}

@@ -7,7 +7,7 @@ namespace hivefs {
 
 // After a removal, the kernel decrements the link count that it has cached for the node, or marks
 // the node as a removed directory. This class keeps that from hitting an inode that still has a
-// name (docs/kernel.md).
+// name (docs/development/kernel.md).
 class LinkCountGuard {
  public:
   // Removes a name in the hive. Fails with ESTALE if `expected_orphan` is set and keeps a name.

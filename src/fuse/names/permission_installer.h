@@ -6,7 +6,7 @@
 namespace hivefs {
 
 // Gives the kernel the current mode, owners and ACLs of a node, and verifies that it has them
-// before a permission check reads them (docs/kernel.md).
+// before a permission check reads them (docs/development/kernel.md).
 class PermissionInstaller {
  public:
   // Like KernelFileCache::ReloadPermissions, which can exclude the writes to a regular file.

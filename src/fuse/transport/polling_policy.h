@@ -8,7 +8,7 @@ namespace hivefs {
 
 // Decides how long the main loop polls instead of sleeping. Waking a sleeping thread takes several
 // times longer than most requests, and a program's next request usually follows a reply at once.
-// But polling on a busy machine delays that program (journal/075-fuse-polling.md).
+// But polling on a busy machine delays that program (journal/decisions/075-fuse-polling.md).
 class PollingPolicy {
  public:
   struct Interval {

@@ -12,7 +12,7 @@
 namespace hivefs {
 
 // Sends the replies to one busy caller from a thread on that caller's processor. Waking a thread
-// on another processor takes longer than most requests (journal/145-reply-relay.md).
+// on another processor takes longer than most requests (journal/decisions/145-reply-relay.md).
 //
 // The relay thread has idle priority, so it may stop at any time. The main loop, which owns this
 // object, then writes the reply itself. The kernel rejects the second of two equal replies.

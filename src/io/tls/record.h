@@ -1,7 +1,7 @@
 #pragma once
 
 // The TLS 1.3 record protocol after the handshake (RFC 8446, sections 4.6.3, 5 and 7), for
-// TLS_AES_128_GCM_SHA256. Performs no I/O. See journal/021-tls-record-layer.md.
+// TLS_AES_128_GCM_SHA256. Performs no I/O. See journal/decisions/021-tls-record-layer.md.
 
 #include <optional>
 #include <span>

@@ -1,9 +1,9 @@
 #pragma once
 
-// A host may give a new file its name before it has committed the content (journal/143-frames.md).
+// A host may name a new file before it has committed the content (journal/decisions/143-frames.md).
 // Until then the entry is incomplete. Other hosts recall the file; if its owner is silent, they see
 // no entry and cannot change it. A file that the host creates meanwhile must not appear before it,
-// so its entry awaits the same record (client/operations/names/name_order.h).
+// so it awaits the same record (client/operations/names/name_order.h).
 
 #include <set>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The replicated keys and values of a metadata shard (docs/formats/metadata.md).
+// The replicated keys and values of a metadata shard (docs/development/formats/metadata.md).
 
 #include "metadata/state/steps.h"
 #include "protocol/metadata_admin.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-// Detects a fork: two logs of one group that Raft's rules must not merge (docs/consensus.md).
+// Detects a fork: two logs of one group that Raft must not merge (docs/development/consensus.md).
 
 #include "raft/types.h"
 

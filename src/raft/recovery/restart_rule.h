@@ -40,8 +40,8 @@ struct RaftPlacement {
   bool must_verify_map = true;
 };
 
-// The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
-// may have promised before its disk was emptied, damaged or restored.
+// The restart rule (docs/development/consensus.md): collects the responses that tell a started
+// replica what it may have promised before its disk was emptied, damaged or restored.
 class RaftRecovery {
  public:
   RaftRecovery(NodeId self, uint64_t round, RaftMemberships memberships_at_removal,

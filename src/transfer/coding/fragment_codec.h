@@ -1,6 +1,6 @@
 #pragma once
 
-// The Reed-Solomon code of docs/formats/fragments.md. The functions are thread-safe and CPU-bound.
+// The Reed-Solomon code of docs/development/formats/fragments.md. Thread-safe and CPU-bound.
 
 #include <span>
 #include <vector>

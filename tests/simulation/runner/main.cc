@@ -1,5 +1,5 @@
-// The whole-system simulator (docs/testing.md). Seeds run in child processes, so a crash or an
-// endless loop fails one seed alone.
+// The whole-system simulator (docs/development/testing.md). Seeds run in child processes, so a
+// crash or an endless loop fails one seed alone.
 
 #include <sys/mman.h>
 #include <sys/time.h>

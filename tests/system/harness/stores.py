@@ -2,7 +2,8 @@
 
 from harness.commands import run_command
 
-# "Rd", the shard id and the key space precede each key of a shard (docs/formats/raft-log.md).
+# "Rd", the shard id and the key space precede each key of a shard
+# (docs/development/formats/raft-log.md).
 SHARD_PREFIX_SIZE = 7
 
 

@@ -1,1 +1,1 @@
-"""The black-box history audit (docs/testing.md). It relies only on documented behaviour."""
+"""The black-box history audit of documented behaviour (docs/development/testing.md)."""

@@ -1,4 +1,4 @@
-"""Damages a journal file, whose layout is in docs/formats/journal.md."""
+"""Damages a journal file, whose layout is in docs/development/formats/journal.md."""
 
 import struct
 

@@ -1,4 +1,4 @@
-"""The parity of docs/formats/fragments.md, computed independently of the program."""
+"""The parity of docs/development/formats/fragments.md, computed independently of the program."""
 
 import functools
 

@@ -32,7 +32,7 @@ void FlipFirstBit(EncodedChunk& record) {
   record.bytes = Buffer::FromString(std::move(bytes));
 }
 
-// The vectors are from the definition in docs/formats/fragments.md, computed without ISA-L.
+// The vectors are from docs/development/formats/fragments.md, computed without ISA-L.
 TEST(FragmentCodecTest, MatchesTheTestVectors) {
   const auto encode_as_hex = [](ErasureCode code) {
     std::vector<std::string> fragments;

@@ -107,7 +107,7 @@ Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operatio
                                    operation.new_name);
   }
   // A rename takes the first of these paths that accepts it. Each has a measured reason
-  // (journal/201-fewer-namespace-paths.md).
+  // (journal/decisions/201-fewer-namespace-paths.md).
   for (const auto try_path : {TryRenameByRecord, TryRenameEarly, RenameByRequest}) {
     const bool is_renamed = HIVEFS_CO_TRY(co_await try_path(host, change, operation));
     if (is_renamed) break;

@@ -6,7 +6,7 @@
 namespace hivefs {
 
 // Recognizes a recursive removal, and acquires the inodes that it will remove next, so that each
-// removal is a journal record instead of a request (journal/122-metadata-rows.md).
+// removal is a journal record instead of a request (journal/decisions/122-metadata-rows.md).
 class TreeRemovalDetector {
  public:
   TreeRemovalDetector(HostContext& host, MetadataReader& reader, OwnershipManager& ownership)

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kFullJournalTimeout = 10ms;
 
-// Each path has a measured reason (journal/201-fewer-namespace-paths.md).
+// Each path has a measured reason (journal/decisions/201-fewer-namespace-paths.md).
 enum class UnlinkPath : uint8_t { kRecord, kRequestAheadOfRecords, kRequest };
 
 UnlinkPath SelectUnlinkPath(RecordPipeline& pipeline, const NameChange& change,

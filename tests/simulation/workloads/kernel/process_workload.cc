@@ -15,7 +15,7 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 Task<Status> RepeatFtruncateAtOldSize(WorkloadContext& context, bool has_file_lock,
                                       std::function<Task<Status>()> call) {
   // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
-  // A caller may be refused only twice (docs/semantics.md).
+  // A caller may be refused only twice (docs/reference/semantics.md).
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await call();

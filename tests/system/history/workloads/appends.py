@@ -25,7 +25,7 @@ class Appender(Workload):
         flags = os.O_WRONLY | os.O_CREAT | open_flag | sync_flag | self.pick_direct_flag()
         session = next(self.unique_names)
         mode = {"has_append_mode": open_flag == os.O_APPEND, "open_time": time.time()}
-        # See "Durability" in docs/semantics.md.
+        # See "Durability" in docs/reference/semantics.md.
         is_divisible = bool(flags & os.O_DIRECT and write_flag)
         with contextlib.ExitStack() as stack:
             opened_file = self.open_file(path, flags, unconfirmed_ids, details=mode)
