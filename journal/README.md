@@ -1,7 +1,14 @@
 # Journal
 
-Each entry records one design decision or one bug: the problem, the options, the numbers and what failed.
-A later entry may supersede an earlier one. [docs/](../docs/) describes the product as it is.
+Each entry records the problem, the options, the numbers and what failed. [docs/](../docs/) describes the product as it is.
+
+| Directory | Content |
+|---|---|
+| [`decisions/`](#decisions) | Design decisions, reviews and measurements, listed by subject |
+| [`bugs/`](#bugs) | One bug or failed test for each entry, listed by the release that had it |
+
+An entry describes the code of its time, and its number is unique across both directories. The index marks an entry as **superseded** if a later one replaces its
+conclusion. **Open** gives a bug's state when the entry was written; [known issues](../docs/reference/known-issues.md) lists those that are open now.
 
 ## Decisions
 
@@ -20,6 +27,10 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [221](decisions/221-checks-that-peers-reach.md) Checks that a peer or a log entry can reach
 - [225](decisions/225-format-evolution.md) Golden schemas and mixed versions
 - [264](decisions/264-revocation-limit.md) Revocations are bounded, not deleted
+- [1080](decisions/1080-feature-levels.md) Feature levels
+- [1300](decisions/1300-request-groups.md) Request groups
+- [1323](decisions/1323-cipher-calls.md) Cipher calls for each TLS record
+- [1680](decisions/1680-vaes-cipher.md) AES-GCM with 256-bit VAES
 
 ### Consensus
 
@@ -32,13 +43,23 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [260](decisions/260-enlarged-quorum.md) Restarting without one node
 - [261](decisions/261-extra-voters.md) Five voters with three holders
 - [262](decisions/262-stopped-replicas.md) Replicas that stop at an undecodable entry
+- [1320](decisions/1320-deferred-messages.md) Deferring the Raft messages that no commit needs
+- [1321](decisions/1321-sparse-heartbeats.md) Heartbeats in a large pool
+- [1325](decisions/1325-replication-cost.md) What the changes to replication gained, and what remains (its guess about three nodes is refuted by 1681)
+- [1600](decisions/1600-splits-clone-replicas.md) A node splits a chunk shard by cloning its replica
 
 ### Placement and slow nodes
 
-- [050](decisions/050-placement.md) Shard counts and placement
+- [050](decisions/050-placement.md) Shard counts and placement (partly superseded by 1401)
 - [051](decisions/051-replica-moves.md) Moving replicas and distributing the map
 - [166](decisions/166-lagging-replicas.md) A third replica that is alive but slow
 - [220](decisions/220-slow-nodes.md) One slow node
+- [1401](decisions/1401-weighted-placement.md) Chunk shards are placed by capacity
+- [1403](decisions/1403-metadata-shards-for-tenfold-growth.md) Ten metadata shards for each node
+- [1502](decisions/1502-slowest-requests.md) The slowest requests under five faults, and a mark for a lasting delay
+- [1620](decisions/1620-when-shards-split.md) When chunk shards split
+- [1660](decisions/1660-one-leader-sets-the-pace.md) One leader sets the pace
+- [1661](decisions/1661-late-followers.md) Late followers
 
 ### Chunks and their storage
 
@@ -55,6 +76,11 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [153](decisions/153-index-backpressure.md) Bounding the index's memtable, and the stalls of fsck
 - [162](decisions/162-hot-chunks.md) Hot chunks
 - [219](decisions/219-lost-chunks.md) Lost chunks and replica moves (superseded by 1200)
+- [1301](decisions/1301-zstd-on-hosts.md) zstd on the hosts
+- [1302](decisions/1302-merging-uploads.md) Merging uploads into fewer entries
+- [1303](decisions/1303-upload-window.md) The target latency of the upload window (its use of the wall clock is superseded by 1660)
+- [1322](decisions/1322-append-pacing.md) The cost of a container write with many shards
+- [1622](decisions/1622-repair-order.md) A node repairs the shards with the fewest copies first
 
 ### Garbage collection and fsck
 
@@ -63,6 +89,16 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [270](decisions/270-rechunking-shared-files.md) Re-chunking files that share chunks
 - [154](decisions/154-counting-and-fsck-at-scale.md) Reference counting, restart and fsck at 2 billion chunks
 - [216](decisions/216-gc-after-data-loss.md) GC after an accepted data loss
+- [1120](decisions/1120-gc-pause-under-space-pressure.md) GC pauses for 1 s while a node is nearly full (continued in 1621)
+- [1621](decisions/1621-faster-reclamation.md) A nearly full pool reclaims space sooner
+
+### Erasure coding
+
+- [1340](decisions/1340-erasure-coding.md) Erasure coding: fragments of each chunk within its shard
+- [1341](decisions/1341-cost-of-erasure-coding.md) What 4+2 costs against three replicas
+- [1640](decisions/1640-converting-a-replicated-pool.md) Converting a replicated pool to an erasure code
+- [1641](decisions/1641-review-of-erasure-coding.md) A second reading of erasure coding
+- [1642](decisions/1642-saturated-and-slow-members.md) Saturated and slow members of coded shards
 
 ### Disks and space
 
@@ -72,6 +108,11 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [213](decisions/213-missing-disks.md) Missing disks, and evidence for deletion
 - [214](decisions/214-damaged-stores.md) Short scans, and rebuilding a damaged store
 - [217](decisions/217-review-of-rebuilds.md) Review of rebuilds, quarantines and accepted losses
+- [1121](decisions/1121-count-of-missing-copies.md) Status counts the chunks that lack a copy
+- [1123](decisions/1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (continued in 1401)
+- [1400](decisions/1400-one-status-for-each-node.md) One status for each node, and no timeout for a space report
+- [1402](decisions/1402-writers-wait-for-reclaimed-space.md) Writers do not wait while a full pool frees space (tried and removed)
+- [1404](decisions/1404-a-drain-is-a-compaction.md) A disk is drained by compaction
 
 ### Metadata, ownership and locks
 
@@ -90,6 +131,24 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [200](decisions/200-records-and-requests.md) Records beside unanswered requests
 - [201](decisions/201-fewer-namespace-paths.md) Fewer paths for rename and unlink
 - [202](decisions/202-departed-journals.md) Departed journals
+- [258](decisions/258-congested-leader-and-live-owner.md) A congested leader took a live owner for silent
+- [1203](decisions/1203-a-file-per-metadata-operation.md) A file for each metadata operation
+- [1324](decisions/1324-overwrite-cost.md) The nodes' cost of a random 4 KiB overwrite (continued in 1682)
+- [1380](decisions/1380-permission-checks-from-the-lease.md) Permission checks of a contended directory
+- [1381](decisions/1381-early-rename-of-small-files.md) Early rename of small files, and the order of a host's names
+- [1382](decisions/1382-acquiring-ahead.md) Acquiring private inodes ahead of a run of changes
+- [1383](decisions/1383-costs-that-grow-with-a-count.md) Lock waiters, and a listing of growing files
+- [1682](decisions/1682-overwrite-pages.md) Overwrites without delta rows
+
+### Snapshots, mirrors and projects
+
+- [1420](decisions/1420-snapshots.md) Snapshots: row versions and a cut with hosts
+- [1421](decisions/1421-inode-versions.md) A new inode needs no version
+- [1720](decisions/1720-snapshot-mounts.md) Mounting one snapshot
+- [1722](decisions/1722-snapshot-differences.md) Differences between snapshots
+- [1723](decisions/1723-mirror.md) A mirror that compares with its own live tree
+- [1740](decisions/1740-projects-and-quotas.md) Projects and quotas
+- [1741](decisions/1741-snapshots-of-projects.md) A snapshot of the pool covers projects, and is not one snapshot for each
 
 ### The host's journal and recovery
 
@@ -101,6 +160,11 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [167](decisions/167-replay-spreading.md) Spreading the replays of a storm
 - [207](decisions/207-refused-records.md) A refused record costs its file
 - [208](decisions/208-salvage-in-a-running-mount.md) Salvage in a running mount, and exports that are right or marked
+- [252](decisions/252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
+- [257](decisions/257-interrupted-exports.md) Interrupted exports
+- [259](decisions/259-evicted-owners-reads.md) An evicted owner read the next owner's version
+- [276](decisions/276-readers-of-a-discarded-version.md) Readers of a discarded version
+- [1441](decisions/1441-one-journal-sync.md) One journal sync, as one job
 
 ### The host's write and read paths
 
@@ -111,10 +175,17 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [107](decisions/107-mapped-writes-and-random-reads.md) Mapped writes, and random reads of large files
 - [140](decisions/140-write-path-review.md) Review of the host's write path
 - [142](decisions/142-request-latency.md) The latency of one writer
-- [165](decisions/165-lag-control.md) Holding the lag under overload
+- [165](decisions/165-lag-control.md) Holding the lag under overload (continued in 1662)
 - [209](decisions/209-partial-outages.md) Writers during a partial outage
 - [210](decisions/210-fewer-write-heuristics.md) Two heuristics of fsync are removed, and three aborts
 - [211](decisions/211-end-of-a-salvage.md) The end of a salvage, and names that an eviction discards
+- [1361](decisions/1361-reading-writes-on-threads.md) Reading large writes on several threads
+- [1362](decisions/1362-cached-writers.md) The main job where the sole writer stays cached (its polling is superseded by 1702)
+- [1364](decisions/1364-costs-that-grow-with-a-count.md) Costs of open files that grew with a count
+- [1662](decisions/1662-backlog-of-duplicates.md) The backlog of duplicates in a saturated pool
+- [1700](decisions/1700-limit-of-cached-writers.md) The limit of cached writers, and the ways past it that failed
+- [1702](decisions/1702-polling-for-cached-writers.md) Polling only shortly before the next cached write
+- [1721](decisions/1721-disk-cache.md) A chunk cache with no state to recover
 
 ### FUSE and the kernel's caches
 
@@ -149,6 +220,18 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [186](decisions/186-nodes-of-moved-directories.md) A second node for a moved directory
 - [193](decisions/193-commit-points.md) A killed caller's request: cancelled or completed, never abandoned
 - [253](decisions/253-exit-of-a-killed-mount.md) The exit of a killed mount
+- [248](decisions/248-installing-permissions.md) Installing permissions, and replies without a deadline
+- [249](decisions/249-lock-holders-and-outdated-names.md) Lock holders and outdated names
+- [280](decisions/280-rollback-of-a-direct-write.md) The kernel's rollback of a failed direct write
+- [285](decisions/285-kernel-link-counts.md) The kernel's link counts
+- [286](decisions/286-marked-replies.md) Confirming a change without its lock, and following a new owner
+- [289](decisions/289-exact-removals-and-links.md) Three wrong answers on names
+- [290](decisions/290-overwritten-name-timeouts.md) A caller that keeps its own names uncached
+- [1023](decisions/1023-mount-and-lock-plumbing.md) One way to mount, one reader of mount tables, and checked mutexes
+- [1044](decisions/1044-classes-of-file-coherence.md) `FileCoherence` becomes a class for each concern
+- [1062](decisions/1062-classes-of-name-coherence.md) Name coherence as classes that own their state
+- [1360](decisions/1360-untracked-readers.md) Untracked readers, and the direct sole writer
+- [1703](decisions/1703-size-of-the-kernel-boundary.md) No mechanism of the kernel boundary could be deleted
 
 ### Performance
 
@@ -159,6 +242,11 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [136](decisions/136-bulk-write-limits.md) What limits bulk writes
 - [141](decisions/141-write-rooflines.md) Rooflines of the write rows
 - [237](decisions/237-measurements-of-0.1.0.md) The measurements of 0.1.0, with their history
+- [1208](decisions/1208-cost-of-the-first-fixes.md) The fixes after 0.3.0 have no measurable cost
+- [1500](decisions/1500-where-the-time-goes.md) Where the main job's time goes at full size
+- [1510](decisions/1510-idle-machine-figures.md) Figures against 0.3.0 on an idle machine
+- [1681](decisions/1681-three-node-cost.md) Why three nodes cost more on 32 idle cores
+- [1683](decisions/1683-inline-tmpfs-io.md) Small tmpfs transfers on the loop, and what remains of the nodes' cost
 
 ### Scale
 
@@ -167,6 +255,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [161](decisions/161-host-density.md) A host in 48 MiB
 - [163](decisions/163-storm-bystanders.md) Bystanders in a replay storm
 - [164](decisions/164-large-pool-batches.md) Duplicates on 24 nodes
+- [1800](decisions/1800-scale-on-one-machine.md) Scale on one machine
 
 ### Testing
 
@@ -187,75 +276,20 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [227](decisions/227-build-time.md) Build time
 - [228](decisions/228-verification-after-the-fault-fixes.md) Verification after the fault fixes
 - [293](decisions/293-regression-tests-on-0.1.0.md) Running the regression tests on 0.1.0
-- [248](decisions/248-installing-permissions.md) Installing permissions, and replies without a deadline
-- [249](decisions/249-lock-holders-and-outdated-names.md) Lock holders and outdated names
-- [285](decisions/285-kernel-link-counts.md) The kernel's link counts
-- [286](decisions/286-marked-replies.md) Confirming a change without its lock, and following a new owner
-- [289](decisions/289-exact-removals-and-links.md) Three wrong answers on names
-- [290](decisions/290-overwritten-name-timeouts.md) A caller that keeps its own names uncached
-- [252](decisions/252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 - [256](decisions/256-three-failing-seeds.md) Three failing seeds
-- [257](decisions/257-interrupted-exports.md) Interrupted exports
-- [258](decisions/258-congested-leader-and-live-owner.md) A congested leader took a live owner for silent
-- [259](decisions/259-evicted-owners-reads.md) An evicted owner read the next owner's version
-- [280](decisions/280-rollback-of-a-direct-write.md) The kernel's rollback of a failed direct write
 - [281](decisions/281-rounds-with-five-voters.md) Rounds of seeds and audits with five voters
 - [297](decisions/297-verification-of-the-narrowed-gaps.md) Verification after the narrowed kernel gaps, five voters and zstd
-- [276](decisions/276-readers-of-a-discarded-version.md) Readers of a discarded version
+- [1000](decisions/1000-concurrent-checks.md) The checks run as concurrent stages
+- [1003](decisions/1003-compiler-cache-across-checkouts.md) The compiler cache hits between checkouts
+- [1142](decisions/1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
+- [1210](decisions/1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
+- [1503](decisions/1503-export-of-an-interrupted-call.md) The audit rejected the export of an interrupted call (no bug)
 
 ### Operation
 
 - [236](decisions/236-health-and-metrics.md) What health means, advice that works, and request metrics
 - [238](decisions/238-trying-the-manual.md) Trying the deployment guide and the runbook
 - [277](decisions/277-planned-stops.md) Planned stops
-
-### Decisions of release 0.4.0
-
-- [1000](decisions/1000-concurrent-checks.md) The checks run as concurrent stages
-- [1003](decisions/1003-compiler-cache-across-checkouts.md) The compiler cache hits between checkouts
-- [1023](decisions/1023-mount-and-lock-plumbing.md) One way to mount, one reader of mount tables, and checked mutexes
-- [1044](decisions/1044-classes-of-file-coherence.md) `FileCoherence` becomes a class for each concern
-- [1062](decisions/1062-classes-of-name-coherence.md) Name coherence as classes that own their state
-- [1080](decisions/1080-feature-levels.md) Feature levels
-- [1120](decisions/1120-gc-pause-under-space-pressure.md) GC pauses for 1 s while a node is nearly full
-- [1121](decisions/1121-count-of-missing-copies.md) Status counts the chunks that lack a copy
-- [1123](decisions/1123-higher-compaction-limit-in-a-full-pool.md) A higher compaction limit alone does not let a full pool use an added node (continued in 1401)
-- [1142](decisions/1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
-- [1203](decisions/1203-a-file-per-metadata-operation.md) A file for each metadata operation
-- [1208](decisions/1208-cost-of-the-first-fixes.md) The fixes after 0.3.0 have no measurable cost
-- [1210](decisions/1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
-- [1300](decisions/1300-request-groups.md) Request groups
-- [1301](decisions/1301-zstd-on-hosts.md) zstd on the hosts
-- [1302](decisions/1302-merging-uploads.md) Merging uploads into fewer entries
-- [1303](decisions/1303-upload-window.md) The target latency of the upload window
-- [1320](decisions/1320-deferred-messages.md) Deferring the Raft messages that no commit needs
-- [1321](decisions/1321-sparse-heartbeats.md) Heartbeats in a large pool
-- [1322](decisions/1322-append-pacing.md) The cost of a container write with many shards
-- [1323](decisions/1323-cipher-calls.md) Cipher calls for each TLS record
-- [1324](decisions/1324-overwrite-cost.md) The nodes' cost of a random 4 KiB overwrite
-- [1325](decisions/1325-replication-cost.md) What the changes to replication gained, and what remains
-- [1340](decisions/1340-erasure-coding.md) Erasure coding: fragments of each chunk within its shard
-- [1341](decisions/1341-cost-of-erasure-coding.md) What 4+2 costs against three replicas
-- [1360](decisions/1360-untracked-readers.md) Untracked readers, and the direct sole writer
-- [1361](decisions/1361-reading-writes-on-threads.md) Reading large writes on several threads
-- [1362](decisions/1362-cached-writers.md) The main job where the sole writer stays cached
-- [1364](decisions/1364-costs-that-grow-with-a-count.md) Costs of open files that grew with a count
-- [1380](decisions/1380-permission-checks-from-the-lease.md) Permission checks of a contended directory
-- [1381](decisions/1381-early-rename-of-small-files.md) Early rename of small files, and the order of a host's names
-- [1382](decisions/1382-acquiring-ahead.md) Acquiring private inodes ahead of a run of changes
-- [1383](decisions/1383-costs-that-grow-with-a-count.md) Lock waiters, and a listing of growing files
-- [1400](decisions/1400-one-status-for-each-node.md) One status for each node, and no timeout for a space report
-- [1401](decisions/1401-weighted-placement.md) Chunk shards are placed by capacity
-- [1402](decisions/1402-writers-wait-for-reclaimed-space.md) Writers do not wait while a full pool frees space (tried and removed)
-- [1403](decisions/1403-metadata-shards-for-tenfold-growth.md) Ten metadata shards for each node
-- [1404](decisions/1404-a-drain-is-a-compaction.md) A disk is drained by compaction
-- [1420](decisions/1420-snapshots.md) Snapshots: row versions and a cut with hosts
-- [1421](decisions/1421-inode-versions.md) A new inode needs no version
-- [1441](decisions/1441-one-journal-sync.md) One journal sync, as one job
-- [1500](decisions/1500-where-the-time-goes.md) Where the main job's time goes at full size
-- [1502](decisions/1502-slowest-requests.md) The slowest requests under five faults, and a mark for a lasting delay
-- [1503](decisions/1503-export-of-an-interrupted-call.md) The audit rejected the export of an interrupted call (no bug)
-- [1510](decisions/1510-idle-machine-figures.md) Figures against 0.3.0 on an idle machine
 
 ## Bugs
 
@@ -558,7 +592,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [870](bugs/870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
 - [871](bugs/871-a-third-rare-mutation.md) A third mutation depended on rare seeds
 - [872](bugs/872-transient-wait-in-a-test-setup.md) A test took a transient wait for a blocked thread
-- [940](bugs/940-mkdir-of-a-moved-directory.md) `mkdir` of a moved directory got `ESTALE` beside a `rename` (partly open)
+- [940](bugs/940-mkdir-of-a-moved-directory.md) `mkdir` of a moved directory got `ESTALE` beside a `rename` (partly open; continued in 1060)
 - [941](bugs/941-covered-copy-stopped-propagation.md) A covered read-only copy kept the new mount from all namespaces (partly open)
 - [942](bugs/942-writeback-undid-a-truncating-open.md) A writeback undid an open with `O_TRUNC`
 - [985](bugs/985-emulator-hangs-on-patched-code.md) The emulated machine hung while it booted
@@ -601,7 +635,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1101](bugs/1101-revocations-need-a-majority.md) A new process needs a majority of its configured nodes
 - [1102](bugs/1102-hosts-remember-the-last-node-id.md) Hosts remember the pool's last node id
 - [1103](bugs/1103-revocation-by-generation.md) `host forget` revokes by generation
-- [1104](bugs/1104-emptied-successor.md) 1104: A former holder replaced an emptied sole voter
+- [1104](bugs/1104-emptied-successor.md) A former holder replaced an emptied sole voter
 - [1122](bugs/1122-late-space-reports.md) A late space report counts
 - [1140](bugs/1140-reaper-discarded-a-silent-owners-orphan.md) An eviction exported an undamaged file as `.incomplete`
 - [1141](bugs/1141-fsck-after-a-holders-restart.md) `fsck` reported temporary copies as a problem after a restart
@@ -620,3 +654,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [1444](bugs/1444-spilled-entries.md) One snapshot suffices for a follower
 - [1501](bugs/1501-surplus-copies-reread.md) Extra voters made the holders read the same copies without end
 - [1460](bugs/1460-hung-disk-beside-a-slow-link.md) A leader stayed on a hung disk beside a slow link
+
+### Bugs of the work on release 0.4.0
+
+- [1701](bugs/1701-delayed-uploads-stalled-duplicates.md) One new chunk stalled a stream of duplicates
