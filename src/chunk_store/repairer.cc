@@ -278,18 +278,18 @@ Task<Result<TransferCredit>> ChunkRepairer::AcquireCredit(uint64_t byte_count) {
 }
 
 Task<> ChunkRepairer::TrackSourceCount() {
-  const absl::Cleanup reset_count = [this] { source_count_.reset(); };
+  const absl::Cleanup reset_count = [this] { source_count_ = std::nullopt; };
   HolderMonitor sources(shard_, /*includes_leaving_nodes=*/true);
   while (true) {
     // Most passes end before this, and ask no peer.
     co_await SleepFor(kSourceCountInterval);
     if (shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index) <= kRepairBatchBytes) {
-      source_count_.reset();
+      source_count_ = std::nullopt;
       continue;
     }
     sources.CountCompletePeers();  // Starts the queries.
     co_await SleepFor(kSourceCountInterval);
-    source_count_ = sources.CountCompletePeers();
+    source_count_ = static_cast<uint32_t>(sources.CountCompletePeers());
   }
 }
 

@@ -58,7 +58,7 @@ class ChunkRepairer {
   // Of the running pass.
   // The peers with all chunks. Absent if the queue is too short to delay another or to wait for
   // one.
-  std::optional<size_t> source_count_;
+  RepairOrder::CopyCount source_count_;
   bool is_waiting_for_peer_ = false;
   uint64_t refused_bytes_ = 0;  // For lack of space.
   Status write_status_;

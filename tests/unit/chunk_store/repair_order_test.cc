@@ -32,9 +32,8 @@ TEST_F(ChunkPoolTest, ANodeFirstRepairsTheShardsWithTheFewestCopies) {
   for (int step = 0; step < 200 && count_repairs(killed_index)[true] > 500; ++step)
     simulator_.RunFor(1s);
   EXPECT_LE(count_repairs(killed_index)[true], 500);
-  // Four batches of 250 chunks may already wait for credits. Four more may follow while the urgent
-  // batches still wait with the copy counts from before the kill. Without an order, none are left.
-  EXPECT_GE(count_repairs(killed_index)[false], before[false] - 2000);
+  // Four batches of 250 chunks may already wait for credits. Without an order, none are left.
+  EXPECT_GE(count_repairs(killed_index)[false], before[false] - 1000);
   simulator_.RunFor(3min);
   EXPECT_EQ(count_repairs(killed_index)[false], 0);
 }
