@@ -7,6 +7,8 @@
 #include "control/snapshot_cut.h"
 #include "control/snapshot_retention.h"
 #include "node_status/node_space.h"
+#include "protocol/mirror.h"
+#include "protocol/mirror_names.h"
 #include "protocol/snapshot_cut.h"
 #include "rpc/fan_out.h"
 
@@ -42,6 +44,21 @@ Status DescribeLackingHosts(const std::vector<LackingHost>& hosts) {
     names.push_back(fmt::format("{:?}", host.name));
   return MakeError(ErrorCode::kBusy, "it would lack the uncommitted changes of {} host(s): {}",
                    hosts.size(), fmt::join(names, ", "));
+}
+
+// A `mirror run` that has stalled can request the snapshot of its copy after later runs have
+// changed the tree. A mirror never returns to an earlier base, so a base that still has `name`
+// after the cut also had it during the cut.
+Task<Status> CheckMirrorCopy(ShardRouter& router, std::string name) {
+  const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+  if (!name.starts_with(GetMirrorPrefix(map->pool))) co_return Status();
+  const GetMirrorStateReply reply =
+      HIVEFS_CO_TRY(co_await router.Call(map->GetMetadataShard(kRootInode).id,
+                                         GetMirrorStateRequest{}, GetTime() + kShardCheckTimeout));
+  if (reply.state && reply.state->base.name == name) co_return Status();
+  co_return MakeError(ErrorCode::kFailedPrecondition,
+                      "{} is not the current copy of this mirror; a later command has taken over",
+                      name);
 }
 
 }  // namespace
@@ -282,6 +299,11 @@ Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(std::vector<SnapshotInfo> snap
   co_await CommitChange({.stored_snapshots = snapshots});
   Result<std::vector<LackingHost>> hosts = co_await RunSnapshotCut(router_, std::move(cut));
   if (hosts.ok() && is_strict && !hosts->empty()) hosts = DescribeLackingHosts(*hosts);
+  for (const SnapshotInfo& snapshot : snapshots) {
+    if (!hosts.ok()) break;
+    if (Status status = co_await CheckMirrorCopy(router_, snapshot.name); !status.ok())
+      hosts = status;
+  }
   if (!hosts.ok()) {
     if (hosts.status().code() == ErrorCode::kConflict)
       last_shard_number_ = std::max(last_shard_number_, SnapshotNumber{hosts.status().detail()});

@@ -171,12 +171,26 @@ def test_interrupted_copy_resumes_and_fences_its_predecessor(source, mirror):
     mirror.assert_consistent()
 
 
-def test_a_file_that_shrinks_and_grows_is_verified(source, mirror):
-    """Only the mirror truncates the file at 2 MiB, and so divides a later extent there."""
-    for index, size in enumerate((4 * MIB, 2 * MIB, 4 * MIB)):
-        write_file(source.get_mount(0) / "image", generate_bytes(size, f"version-{index}"))
+def test_an_extent_that_the_mirror_stores_in_two_parts_is_verified(source, mirror):
+    path = source.get_mount(0) / "image"
+    with open(path, "wb", buffering=0) as file:
+        for index in range(8192):
+            os.pwrite(file.fileno(), b"%d" % index, index * 512)
         run_and_compare(mirror, source)
-        query_mirror("verify", mirror, source)
+        # A map of many pages starts a segment where it is truncated, here at different offsets.
+        file.truncate(3 * MIB)
+        file.truncate(3 * MIB + 1000)
+        run_and_compare(mirror, source)
+        os.pwrite(file.fileno(), generate_bytes(4 * KIB), 3 * MIB)
+    run_and_compare(mirror, source)
+    query_mirror("verify", mirror, source)
+
+
+def test_an_expired_copy_cannot_be_taken_again(source, mirror):
+    """A run that stalled before its last snapshot sends this request after the later runs."""
+    names = [query_mirror("run", mirror, source, "--keep=1")["snapshot"]["name"] for _ in range(2)]
+    assert "has taken over" in get_error(mirror, "snapshot", "create", names[0])
+    assert list_names(mirror) == names[1:]
 
 
 def test_updates_continue_after_the_removal_of_a_damaged_file(source, mirror):

@@ -5,14 +5,10 @@
 #include "async/wait.h"
 #include "chunking/hash.h"
 #include "config/quantity.h"
+#include "protocol/mirror_names.h"
 
 namespace hivefs {
 namespace {
-
-// Both pools name their snapshots by the mirror, so one source can have several mirrors.
-std::string GetMirrorPrefix(ShardRouter& mirror) {
-  return fmt::format("mirror-{:016x}-", mirror.GetShardMap()->pool);
-}
 
 // Returns the complete snapshots of `pool` whose names start with `prefix`, oldest first.
 Task<Result<std::vector<SnapshotInfo>>> ListMirrorSnapshots(ShardRouter& pool, std::string prefix) {
@@ -115,7 +111,8 @@ Task<Result<MirrorState>> BeginMirrorRun(MirrorWriter& writer, ShardRouter& mirr
   if (const auto known = co_await GetMirrorState(mirror); known.ok())
     HIVEFS_CO_TRY(CheckMirrorSource(*known, source));
   std::optional<MirrorState> state = HIVEFS_CO_TRY(co_await writer.Begin());
-  const MirrorState initial{source.GetShardMap()->pool, {GetMirrorPrefix(mirror) + "0"}};
+  const MirrorState initial{source.GetShardMap()->pool,
+                            {GetMirrorPrefix(mirror.GetShardMap()->pool) + "0"}};
   // The root's shard refuses first if the pool is in use.
   if (!state) HIVEFS_CO_TRY(co_await writer.SetState(state.emplace(initial)));
   HIVEFS_CO_TRY(CheckMirrorSource(*state, source));
@@ -139,7 +136,7 @@ Task<Result<MirrorRunResult>> CopySnapshot(Environment& environment, ShardRouter
   MirrorWriter writer(environment, mirror);
   MirrorState state = HIVEFS_CO_TRY(co_await BeginMirrorRun(writer, mirror, source));
   const SnapshotId base = HIVEFS_CO_TRY(co_await RequireBaseSnapshot(mirror, state));
-  const std::string prefix = GetMirrorPrefix(mirror);
+  const std::string prefix = GetMirrorPrefix(mirror.GetShardMap()->pool);
 
   std::optional<SnapshotInfo> target;
   if (state.target) target = HIVEFS_CO_TRY(co_await FindSourceSnapshot(source, *state.target));
@@ -272,8 +269,8 @@ Task<Result<MirroredSnapshot>> PromoteMirror(Environment& environment, ShardRout
   }
   state.is_promoting = true;
   HIVEFS_CO_TRY(co_await writer.SetState(state));
-  for (const SnapshotInfo& snapshot :
-       HIVEFS_CO_TRY(co_await ListMirrorSnapshots(mirror, GetMirrorPrefix(mirror)))) {
+  for (const SnapshotInfo& snapshot : HIVEFS_CO_TRY(
+           co_await ListMirrorSnapshots(mirror, GetMirrorPrefix(mirror.GetShardMap()->pool)))) {
     HIVEFS_CO_TRY(co_await SetSnapshotHold(mirror, snapshot.id, /*is_held=*/false));
   }
   HIVEFS_CO_TRY(co_await writer.SetShardStates(std::nullopt));
