@@ -29,3 +29,24 @@ all 48 shards. Each of those calls decoded the rows of all journals, and searche
 
 What remains with a shared name is a ping from the hot shard to each other journal that owns a file, for each `drain`. Only that tells a running mount from a lost one.
 With distinct names the leader's profile is flat: system calls 31%, applying entries 20%, and RocksDB's reads 9%. Its thread used about 90 µs for each file.
+
+## An hour of faults at 85% full
+
+`bench/soak.py` ran twice at once, on a build near 5e157f98, which had no automatic splits yet: 8 nodes of 1 GiB and 6 hosts, each writing at most 2 MiB/s, with the default GC interval. The live data filled 85% of the available space.
+The figures are medians of the fifth and the last tenth of the hour, for the largest of the processes that never restart.
+
+| | Three replicas | 4+2 |
+|---|---|---|
+| Faults and snapshots; GB written; files verified on another host | 447; 40; 85,151 | 439; 40; 87,108 |
+| A node's memory, MiB, with a limit of 1,024 | 414, 422 | 387, 432 |
+| A host's | 182, 204 | 185, 207 |
+| A node's descriptors, of which about 100 belong to the fault injection | 295, 306 | 346, 346 |
+| Its Raft log; its key-value store, MiB | 40, 40; 25, 13 | 40, 40; 31, 22 |
+| Queued repairs | 0, 0 | 0, 0 |
+| `ENOSPC` | 17 | 0 |
+| One publication, overwrite or verification: p99; the longest | 0.10; 8.0 s | 0.10; 8.5 s |
+
+A fault lasts up to 8 s, which explains the longest steps. Both pools ended with a clean `fsck --deep`. Logs, queues and descriptors level off. **Memory still rose** in the second half, by 22 MiB on a host and by 8 and 45 MiB
+on the nodes. Caches that are still filling would explain that, but an hour does not show it.
+
+Two mistakes were the benchmark's own. It first aimed at 85% of the capacity, which on such small nodes exceeds the available space. And a child process that inherited a file of a paused mount waited to close it, and so never resumed that mount.
