@@ -32,7 +32,7 @@ class ControlShard final : public StateMachine {
   void StartLeading() override {
     gc_driver_ = std::make_unique<GcDriver>(
         router_, replica_, state_, options_.gc_interval,
-        [this] { return placement_driver_->HasForkedReplicas(); },
+        [this] { return placement_driver_->PollForkedReplicas(); },
         [this] { return placement_driver_->HasNearlyFullNode(); });
     placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
     loss_driver_ =

@@ -70,7 +70,8 @@ Status CheckShardEpochs(const ShardEpochs& epochs, uint64_t epoch) {
 }  // namespace
 
 GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
-                   std::function<bool()> has_forked_replicas, std::function<bool()> is_space_low)
+                   std::function<Task<bool>()> has_forked_replicas,
+                   std::function<bool()> is_space_low)
     : router_(router),
       replica_(replica),
       state_(state),
@@ -232,14 +233,19 @@ Task<> GcDriver::RunRequestedEpochs() {
   }
 }
 
+// The references of a stopped replica are not counted, and the operator may still choose it.
+Task<Status> GcDriver::CheckNoReplicaForked() {
+  if (!co_await has_forked_replicas_()) co_return Status();
+  co_return Status(ErrorCode::kFailedPrecondition,
+                   "some shard has two histories; see \"Forked history\" in the runbook");
+}
+
 Task<Status> GcDriver::RunEpoch() {
-  // The references of a stopped replica are not counted, and the operator may still choose it.
-  if (has_forked_replicas_()) {
-    co_return Status(ErrorCode::kFailedPrecondition,
-                     "some shard has two histories; see \"Forked history\" in the runbook");
-  }
+  HIVEFS_CO_TRY(co_await CheckNoReplicaForked());
   HIVEFS_CO_TRY(co_await CommitEpochStart());
   const ShardEpochs epochs = HIVEFS_CO_TRY(co_await FetchShardEpochs(router_));
+  // That call waits for shards without a leader, whose returning nodes can reveal a fork.
+  HIVEFS_CO_TRY(co_await CheckNoReplicaForked());
   const uint64_t recount_count = requested_recount_count_;
   const bool is_recount = finished_recount_count_ < recount_count;
   if (is_recount) {

@@ -15,7 +15,7 @@ namespace hivefs {
 class GcDriver {
  public:
   GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
-           std::function<bool()> has_forked_replicas, std::function<bool()> is_space_low);
+           std::function<Task<bool>()> has_forked_replicas, std::function<bool()> is_space_low);
 
   Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
@@ -38,6 +38,7 @@ class GcDriver {
   uint64_t RequestEpoch();
   Task<Status> RunFreshEpoch();
   Task<> RunRequestedEpochs();
+  Task<Status> CheckNoReplicaForked();
   Task<Status> RunEpoch();
   Task<Status> CommitEpochStart();
   bool IsEpochRunning() const;
@@ -45,7 +46,7 @@ class GcDriver {
   ShardRouter& router_;
   Replica& replica_;
   ControlState& state_;
-  const std::function<bool()> has_forked_replicas_;
+  const std::function<Task<bool>()> has_forked_replicas_;
   const std::function<bool()> is_space_low_;
   uint64_t requested_epoch_ = 0;
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.

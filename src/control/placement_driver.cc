@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kPollIntervalDuringMoves = 200ms;
 constexpr Duration kPollTimeout = 5s;
+constexpr Duration kForkPollTimeout = 2s;
+// A node that missed the last poll may have just returned, but otherwise delays every GC epoch.
+constexpr Duration kSilentNodeForkPollTimeout = 100ms;
 constexpr Duration kUploadProbePeriod = 4s;
 // In units of dead_node_timeout. Reads of a chunk that only a silent node has wait this long, so
 // that a reboot causes no error.
@@ -256,10 +259,24 @@ Task<Status> PlacementDriver::AdoptReportedSplits() {
   co_return Status();
 }
 
-bool PlacementDriver::HasForkedReplicas() const {
-  return std::ranges::any_of(reports_, [](const auto& report) {
-    return std::ranges::any_of(report.second.replicas, &RaftReplicaStatus::has_forked);
-  });
+// `reports_` can precede the fork, and is empty until a new leader has finished its first poll.
+Task<bool> PlacementDriver::PollForkedReplicas() {
+  const auto map = router_.GetShardMap();
+  std::vector<Task<Result<NodeReport>>> calls;
+  calls.reserve(map->nodes.size());
+  for (const NodeInfo& node : map->nodes) {
+    const Duration timeout =
+        silence_start_times_.contains(node.id) ? kSilentNodeForkPollTimeout : kForkPollTimeout;
+    calls.push_back(
+        CallNode(router_.GetEndpoint(), node, GetNodeReportRequest{}, GetTime() + timeout));
+  }
+  const std::vector<Result<NodeReport>> replies = co_await AwaitAll(std::move(calls));
+  const auto has_forked = [](const NodeReport& report) {
+    return std::ranges::any_of(report.replicas, &RaftReplicaStatus::has_forked);
+  };
+  co_return std::ranges::any_of(reports_, has_forked, &NodeReports::value_type::second) ||
+      std::ranges::any_of(replies,
+                          [&](const auto& reply) { return reply.ok() && has_forked(*reply); });
 }
 
 void PlacementDriver::UpdatePlacement(ShardMap& map) {

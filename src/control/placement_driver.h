@@ -34,8 +34,9 @@ class PlacementDriver {
   Task<Result<ShardMap>> HandleRequest(SplitShardRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
   Task<Result<ShardMap>> HandleRequest(SetErasureCodeRequest request);
+  // Returns whether a node has a forked replica now, or had one in the last round.
+  Task<bool> PollForkedReplicas();
   // As of the last round.
-  bool HasForkedReplicas() const;
   bool HasNearlyFullNode() const {
     return std::ranges::any_of(reports_,
                                [](const auto& entry) { return entry.second.IsNearlyFull(); });

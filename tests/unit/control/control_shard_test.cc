@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
@@ -41,6 +43,45 @@ class ControlShardTest : public SeededSimulationTest {
       co_return Status();
     };
     EXPECT_OK(Await(cluster_->StartNewHost().RunApplication(read_file)));
+  }
+
+  using DiskImages = std::map<NodeId, SimulatedDiskImage>;
+
+  DiskImages CopyDisks() {
+    DiskImages images;
+    for (SimulatedNode& node : cluster_->nodes())
+      images[node.GetInfo().id] = node.process().disk().TakeSnapshot();
+    return images;
+  }
+
+  void RestartFromImages(const DiskImages& images) {
+    for (const auto& [node, image] : images) GetNode(node).process().Kill();
+    for (const auto& [node, image] : images) {
+      GetNode(node).process().disk().RestoreSnapshot(image);
+      GetNode(node).Start();
+    }
+  }
+
+  // Returns as soon as `node` reports a replica with elections that the other nodes have not had.
+  void ForkReplicas(NodeId node) {
+    const DiskImages backups = CopyDisks();
+    RestartFromImages(backups);
+    simulator_.RunFor(10s);
+    const DiskImages abandoned_images = {{node, CopyDisks().at(node)}};
+    RestartFromImages(backups);
+    simulator_.RunFor(10s);
+    GetNode(node).process().Kill();
+    simulator_.RunFor(3s);  // The node misses polls.
+    RestartFromImages(abandoned_images);
+    const auto has_forked = [&] {
+      const Result<NodeReport> report = Await(cluster_->router().GetEndpoint().Call(
+          GetNode(node).GetInfo().address, {}, GetNodeReportRequest{}));
+      return report.ok() && std::ranges::any_of(report->replicas, &RaftReplicaStatus::has_forked);
+    };
+    for (int attempt = 0; !has_forked(); ++attempt) {
+      ASSERT_LT(attempt, 10'000);
+      simulator_.RunFor(1ms);
+    }
   }
 
   std::string content_ = std::string(kMiB, '\0');
@@ -106,6 +147,26 @@ TEST_P(ControlShardTest, UnavailableShardDelaysTheEpochAndANewLeaderFinishesIt) 
   leader.Start();
   simulator_.RunFor(10s);
   EXPECT_EQ(GetGcProgress().finished_epoch, 1);
+}
+
+TEST_P(ControlShardTest, NoEpochStartsRightAfterANodeHasReportedAFork) {
+  StartCluster({.host_count = 0});
+  ASSERT_NO_FATAL_FAILURE(ForkReplicas(NodeId{3}));
+  const HoldGcRequest hold{.holder_id = 1, .duration_ms = 1000};
+  EXPECT_THAT(Await(cluster_->router().Call(kControlShard, hold)).status().message(),
+              testing::HasSubstr("two histories"));
+}
+
+TEST_P(ControlShardTest, NewLeaderRunsNoEpochDuringAFork) {
+  StartCluster({.node_count = 5, .host_count = 0});
+  ASSERT_NO_FATAL_FAILURE(ForkReplicas(NodeId{5}));
+  simulator_.RunFor(5s);
+  const uint64_t finished_epoch = GetGcProgress().finished_epoch;
+  // The first poll of the next leader waits for this node.
+  GetNode(FindLeaderReport(GetReports(), kControlShard)->node).process().Pause();
+  CallControl(StartGcRequest{});
+  simulator_.RunFor(20s);
+  EXPECT_EQ(GetGcProgress().started_epoch, finished_epoch);
 }
 
 TEST_P(ControlShardTest, MovedSoleCopiesSurviveAPowerCutRightAfterTheRemoval) {
