@@ -18,3 +18,7 @@ The unit tests reproduce the bug without a split.
 A node that does not answer cannot stop GC, as before. An epoch that has begun to seal still finishes.
 
 **Checks.** Without the fix, `NoEpochStartsRightAfterANodeHasReportedAFork` failed for 5 of 5 seeds and `NewLeaderRunsNoEpochDuringAFork` for 3 of 5. The third gap was found by reading, and has no directed test.
+The system test failed in 4 of 28 runs before the fix, and in none of 32 after it, on a busy machine.
+
+**A wrong test.** `test_operator_can_keep_either_history[3-False]` failed in 2 of 54 runs, once without the fix, because three files lacked chunks. In both, the three restored nodes were the only holders of one shard,
+so the restore itself had destroyed every copy. The pool reported `data_lost` and named the files. The test now rewrites a file until each of its chunks has a copy on a later node, and checks as much as before.

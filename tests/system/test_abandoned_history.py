@@ -8,21 +8,43 @@ import pytest
 from harness.backups import Backup
 from harness.commands import run_hivefs, wait_until
 from harness.files import KIB, generate_bytes, write_file
+from test_shard_splits import list_shards
 
 FIRST_NODES = [f"node-{index}" for index in range(3)]
 LATER_NODES = [f"node-{index}" for index in range(3, 7)]
 
 
-def write_files(cluster, host_index, prefix):
+def has_copies_on_later_nodes(cluster, path):
+    return all(
+        any(set(replica["path"].split("/")) & set(LATER_NODES) for replica in extent["replicas"])
+        for extent in cluster.query_admin("info", f"/{path}")["extents"]
+    )
+
+
+def write_files(cluster, host_index, prefix, must_survive_restore=False):
     """Returns their contents by path, and leaves the host stopped."""
     cluster.start(f"host-{host_index}")
     paths = [f"{prefix}-{index}/file" for index in range(8)]
-    contents = {path: generate_bytes(256 * KIB, path) for path in paths}
-    for path, content in contents.items():
+    for path in paths:
         (cluster.get_mount(host_index) / path).parent.mkdir()
-        write_file(cluster.get_mount(host_index) / path, content)
-    cluster.drain(host_index)
+    contents = {}
+    attempt_count = 0
+    while paths:
+        assert attempt_count < 30, f"only the first nodes store some chunks of {paths}"
+        for path in paths:
+            contents[path] = generate_bytes(256 * KIB, path + "+" * attempt_count)
+            write_file(cluster.get_mount(host_index) / path, contents[path])
+        cluster.drain(host_index)
+        attempt_count += 1
+        # The first nodes can be all holders of a shard. Their restore then destroys its chunks.
+        paths = [
+            path
+            for path in paths
+            if must_survive_restore and not has_copies_on_later_nodes(cluster, path)
+        ]
     cluster.run_cluster_command("stop", f"host-{host_index}")
+    if attempt_count > 1:
+        cluster.collect_garbage()
     return contents
 
 
@@ -54,7 +76,7 @@ def grow_and_restore(start_cluster, replica_count, is_whole_machine=True):
     cluster.up(nodes=7)
     cluster.run_cluster_command("stop", "host-*")
     cluster.collect_garbage()
-    abandoned_files = write_files(cluster, 0, "abandoned")
+    abandoned_files = write_files(cluster, 0, "abandoned", must_survive_restore=replica_count > 1)
     cluster.kill("node-*")
     backup.restore()
     return cluster, abandoned_files
@@ -141,6 +163,19 @@ def test_newer_map_of_a_restored_machine_does_not_replace_a_running_pool(start_c
 def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_present):
     cluster, *files = create_two_histories(start_cluster, replica_count)
     keep_one_history(cluster, files, keeps_present)
+
+
+@pytest.mark.parametrize("keeps_present", [True, False])
+def test_either_history_can_be_kept_although_their_splits_differ(start_cluster, keeps_present):
+    cluster, abandoned_files = grow_and_restore(start_cluster, replica_count=3)
+    cluster.start(*FIRST_NODES)
+    # The growth has split most shards, but none this often.
+    for _ in range(6):
+        cluster.run_admin("shard", "split", list_shards(cluster)[0]["id"])
+    present_shards = list_shards(cluster)
+    present_files = write_files(cluster, 1, "present")
+    keep_one_history(cluster, (abandoned_files, present_files), keeps_present)
+    assert len(list_shards(cluster)) > len(present_shards)
 
 
 def keep_one_history(cluster, files, keeps_present):
