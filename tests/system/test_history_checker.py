@@ -276,6 +276,13 @@ def build_link_count_of_zero(read):
     yield from (make_fault("kill", 2, 2.5), make_read(*read, "no link"))
 
 
+@plant_violation("integrity", (0, 2), (1, 2), (0, 3))
+def build_lowered_link_count(read):
+    yield from make_overwrite()
+    yield make_write(0, 2, None, details={"lowered_value": "one link"}, error="ENOTCONN")
+    yield from (make_fault("kill", 2, 2.5), make_read(*read, "one link"))
+
+
 @plant_violation("close-to-open", (0.5, "partial"), (1.5, "partial"), (1.5, None))
 @plant_violation("close-to-open", (2.5, "partial"), (3.5, "partial"), (3.5, PRESENT))
 def build_extracted_and_removed_tree(read):

@@ -47,8 +47,8 @@ class Register:
             deadline = timeline.find_commit_deadline(write.host, write.end)
             self._effect_times[write] = write.end if write.has_succeeded else deadline
             self._writes_by_value[write.writes[key]].append(write)
-            if "unlinked_value" in write.details:
-                self._removals_by_value[write.details["unlinked_value"]].append(write)
+            for name in {"unlinked_value", "lowered_value"} & set(write.details):
+                self._removals_by_value[write.details[name]].append(write)
             if write.writes[key] is not None or "partial_value" in write.details:
                 self._writes_by_value[PRESENT].append(write)
             if "partial_value" in write.details:

@@ -8,6 +8,7 @@ import dataclasses
 import os
 import stat
 import time
+from collections import Counter
 
 from history.content import compute_digest, encode_record, pick_record_id
 from history.workloads.workload import Workload, read_file, write_fully
@@ -40,7 +41,7 @@ class Tree:
         self._workload, self._random = workload, workload.random
         self._remover = self._random.choice([None, self._random.choice(workload.other_hosts)])
         self._name = f"{time.time():.2f}-{next(workload.unique_names)}-{self._remover}"
-        self._inodes, self._values, self._recorded_inodes = {}, {}, set()
+        self._inodes, self._values, self._link_counts = {}, {}, Counter()
         self._root = f"building/{self._name}"
         self._path_count = 0
         self._create_directory(self._root)
@@ -142,10 +143,14 @@ class Tree:
         }
         keys = {key for key, _ in old_values.items() ^ self._values.items()}
         writes = {key: self._values.get(key) for key in keys}
-        # The kernel drops a file's last link before it drops the name.
-        for inode in self._recorded_inodes - set(inodes):
-            details |= describe_unlinking(inode.mode, inode.content)
-        self._recorded_inodes = set(inodes)
+        # The kernel lowers a file's link count before it drops the name.
+        for inode in self._link_counts - Counter(inodes):
+            if link_count := inodes.count(inode):
+                value = describe_path(inode.mode, link_count, len(inode.content), inode.content)
+                details["lowered_value"] = value
+            else:
+                details |= describe_unlinking(inode.mode, inode.content)
+        self._link_counts = Counter(inodes)
         fields = {"writes": writes, "details": details}
         return self._workload.record_call(kind, self._name, unconfirmed_ids, **fields)
 
