@@ -1,6 +1,7 @@
 #include "cli/options.h"
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 
 #include "config/quantity.h"
 
@@ -22,10 +23,12 @@ CLI::Option* AddParsedOption(CLI::App& command, const std::string& name,
 }  // namespace
 
 void AddConfigOption(CLI::App& command, std::string& path, const std::string& default_name) {
-  path = "/etc/hivefs/" + default_name;
-  command.add_option("-c,--config", path, "Configuration file")
+  // Not envname(): CLI11 would apply it for an unselected subcommand that shares `path`, after the
+  // option of the selected one.
+  const char* variable = secure_getenv("HIVEFS_CONFIG");
+  path = variable != nullptr && *variable != '\0' ? variable : "/etc/hivefs/" + default_name;
+  command.add_option("-c,--config", path, "Configuration file; HIVEFS_CONFIG sets the default")
       ->type_name("FILE")
-      ->envname("HIVEFS_CONFIG")
       ->capture_default_str();
 }
 

@@ -3,7 +3,9 @@
 import os
 import subprocess
 
-from harness.commands import HIVEFS
+import pytest
+
+from harness.commands import HIVEFS, run_hivefs
 from harness.files import MIB, generate_bytes, write_file
 
 
@@ -23,3 +25,11 @@ def test_long_report_fails_without_a_crash(cluster):
         (1, ""),
         (1, "hivefs: cannot write the output: No space left on device\n"),
     ]
+
+
+@pytest.mark.parametrize("command", [("mirror", "status"), ("credential", "renew", "host.pem")])
+def test_config_option_takes_precedence_over_the_variable(command, tmp_path, monkeypatch):
+    monkeypatch.setenv("HIVEFS_CONFIG", str(tmp_path / "variable.toml"))
+    assert "variable.toml" in run_hivefs(*command, check=False).stderr
+    result = run_hivefs(*command, "--config", tmp_path / "option.toml", check=False)
+    assert "option.toml" in result.stderr
