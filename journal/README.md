@@ -655,6 +655,9 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1501](bugs/1501-surplus-copies-reread.md) Extra voters made the holders read the same copies without end
 - [1460](bugs/1460-hung-disk-beside-a-slow-link.md) A leader stayed on a hung disk beside a slow link
 
-### Bugs of the work on release 0.4.0
+### Bugs found during the work on release 0.4.0
 
+- [1610](bugs/1610-gc-ran-during-a-fork.md) GC ran during a reported fork
 - [1701](bugs/1701-delayed-uploads-stalled-duplicates.md) One new chunk stalled a stream of duplicates
+- [1801](bugs/1801-mirror-finds.md) A stalled mirror run gave an old name to a later tree
+- [1802](bugs/1802-link-count-under-a-removed-name.md) The audit saw a link count of 1 under a name that was being removed (no bug)
