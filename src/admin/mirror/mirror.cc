@@ -199,18 +199,18 @@ Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror) {
 Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
                                         ShardRouter& source, size_t keep_count,
                                         StepCallback report_step) {
-  const MirrorRunResult first =
-      HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
-  if (!first.is_resumed) co_return first;
-  // The resumed snapshot lacks the writes between its creation and this call.
-  MirrorRunResult result =
-      HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
-  if (result.is_resumed)
-    co_return Status(ErrorCode::kFenced, "another mirror command has taken over");
-  result.is_resumed = true;
-  result.progress.link_count += first.progress.link_count;
-  result.progress.copied_bytes += first.progress.copied_bytes;
-  co_return result;
+  MirrorProgress total;
+  // A resumed snapshot lacks the writes between its creation and this call.
+  for (bool has_resumed = false;; has_resumed = true) {
+    MirrorRunResult result =
+        HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
+    total.link_count += result.progress.link_count;
+    total.copied_bytes += result.progress.copied_bytes;
+    if (result.is_resumed) continue;
+    result.is_resumed = has_resumed;
+    result.progress = total;
+    co_return result;
+  }
 }
 
 Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& source) {
