@@ -276,10 +276,12 @@ def build_link_count_of_zero(read):
     yield from (make_fault("kill", 2, 2.5), make_read(*read, "no link"))
 
 
-@plant_violation("integrity", (0, 2), (1, 2), (0, 3))
-def build_lowered_link_count(read):
+@plant_violation("integrity", (0, 2, "file"), (1, 2, "file"), (0, 3, "file"), (0, 2, "other"))
+def build_lowered_link_count(case):
+    *read, target = case
     yield from make_overwrite()
-    yield make_write(0, 2, None, details={"lowered_value": "one link"}, error="ENOTCONN")
+    details = {"lowered_value": "one link", "target": target}
+    yield make_write(0, 2, None, details=details, error="ENOTCONN")
     yield from (make_fault("kill", 2, 2.5), make_read(*read, "one link"))
 
 

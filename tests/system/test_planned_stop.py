@@ -17,7 +17,8 @@ def can_stop_node(cluster):
 @pytest.mark.erasure_codes("4+2")
 def test_restart_repairs_only_the_bytes_written_meanwhile(start_cluster, redundancy):
     cluster = start_cluster(nodes=redundancy.record_count + 3, racks=3, dead_node_timeout="2s")
-    digests = {"old": write_file(cluster.get_mount(0) / "old", generate_bytes(32 * MIB, seed=1))}
+    old_content = generate_bytes(32 * MIB * redundancy.data_count, seed=1)
+    digests = {"old": write_file(cluster.get_mount(0) / "old", old_content)}
     cluster.drain(0)
     cluster.collect_garbage()
     wait_until(lambda: can_stop_node(cluster))

@@ -47,8 +47,10 @@ class Register:
             deadline = timeline.find_commit_deadline(write.host, write.end)
             self._effect_times[write] = write.end if write.has_succeeded else deadline
             self._writes_by_value[write.writes[key]].append(write)
-            for name in {"unlinked_value", "lowered_value"} & set(write.details):
-                self._removals_by_value[write.details[name]].append(write)
+            if "unlinked_value" in write.details:
+                self._removals_by_value[write.details["unlinked_value"]].append(write)
+            if "lowered_value" in write.details and write.details.get("target") == key:
+                self._removals_by_value[write.details["lowered_value"]].append(write)
             if write.writes[key] is not None or "partial_value" in write.details:
                 self._writes_by_value[PRESENT].append(write)
             if "partial_value" in write.details:
@@ -70,7 +72,9 @@ class Register:
         candidates = self._writes_by_value[value]
         candidate_count = count_begun(candidates, read.end + clock_error)
         description = f"{self._key} is {value!r}"
-        if not report.require(candidate_count, "integrity", f"{description}, never written", read):
+        shown = [] if candidate_count else [each for each in self._writes if each.begin < read.end]
+        message = f"{description}, never written"
+        if not report.require(candidate_count, "integrity", message, *shown[-4:], read):
             return
         required_write, promise = self._find_required_write(read, value)
         oldest_time, sources = required_write.begin - clock_error, []
