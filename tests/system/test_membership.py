@@ -30,7 +30,8 @@ def assert_exact_replicas(cluster, replica_count=3):
         return
     mount = cluster.get_mount(0)
     paths = [f"/{path.relative_to(mount)}" for path in mount.rglob("*") if path.is_file()]
-    extents = [extent for path in paths for extent in cluster.query_admin("info", path)["extents"]]
+    reports = [cluster.query_admin("info", path, "--max-extents=100000") for path in paths]
+    extents = [extent for report in reports for extent in report["extents"]]
     chunks = {extent["hash"]: extent["replicas"] for extent in extents}
     assert len(chunks) == chunk_count > 0
     redundancy = Redundancy.from_erasure_code(code)
