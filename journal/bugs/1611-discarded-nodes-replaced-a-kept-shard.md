@@ -1,6 +1,6 @@
 # Discarded nodes replaced a shard of the kept history
 
-**Open.** In 1 of 10 runs of `test_either_history_can_be_kept_although_their_splits_differ[False]`, two files of the kept history lost a chunk each. The pool reported `data_lost`, and `fsck` named the files.
+**Open.** In 1 of 11 runs of `test_either_history_can_be_kept_although_their_splits_differ[False]`, two files of the kept history lost a chunk each. The pool reported `data_lost`, and `fsck` named the files.
 
 The three restored nodes were killed about 0.2 s after the later map had reached them, and one had not applied it yet. They restarted with `store.damaged`, and the test accepted their loss. The logs show for one chunk shard:
 
