@@ -148,6 +148,12 @@ def test_ioctl_that_opens_under_the_inode_lock_gets_no_estale(mounts):
         assert b"Stale" not in result.stderr
 
 
+def fill_pool(mount):
+    name = f"filler-{len(os.listdir(mount))}"
+    with expect_errno(errno.ENOSPC):
+        write_file(mount / name, generate_blocks(512 * MIB, name))
+
+
 def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
     cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
     mount, remote_mount = cluster.get_mount(0), cluster.get_mount(1)
@@ -158,11 +164,14 @@ def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
             path.write_bytes(b"o" * size)
             descriptors.append(stack.enter_context(open_descriptor(path, APPEND_FLAGS)))
         cluster.drain(0)
-        with expect_errno(errno.ENOSPC):
-            write_file(mount / "filler", generate_blocks(512 * MIB))
-        for descriptor, (_, length) in zip(descriptors, SIZES, strict=True):
+        fill_pool(mount)
+        for descriptor, (size, length) in zip(descriptors, SIZES, strict=True):
             with expect_errno(errno.ENOSPC):
-                os.write(descriptor, b"X" * length)
+                # The first refusals can precede the moment from which the pool stays full.
+                for _ in range(3):
+                    os.write(descriptor, b"X" * length)
+                    os.ftruncate(descriptor, size)
+                    fill_pool(mount)
     for index, (size, _) in enumerate(SIZES):
         assert (mount / str(index)).read_bytes() == b"o" * size
     for index, (size, _) in enumerate(SIZES):
