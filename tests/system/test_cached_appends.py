@@ -154,6 +154,20 @@ def fill_pool(mount):
         write_file(mount / name, generate_blocks(512 * MIB, name))
 
 
+def append_until_refused(mount, descriptor, size, data):
+    """A full pool can accept a write while a leader lacks the space report of a node."""
+    for _ in range(3):
+        try:
+            count = os.write(descriptor, data)
+        except OSError as error:
+            assert error.errno == errno.ENOSPC
+            return
+        assert os.pread(descriptor, len(data) + 1, size) == data[:count]
+        os.ftruncate(descriptor, size)
+        fill_pool(mount)
+    pytest.fail("the full pool has accepted three appends")
+
+
 def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
     cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
     mount, remote_mount = cluster.get_mount(0), cluster.get_mount(1)
@@ -166,12 +180,7 @@ def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
         cluster.drain(0)
         fill_pool(mount)
         for descriptor, (size, length) in zip(descriptors, SIZES, strict=True):
-            with expect_errno(errno.ENOSPC):
-                # The first refusals can precede the moment from which the pool stays full.
-                for _ in range(3):
-                    os.write(descriptor, b"X" * length)
-                    os.ftruncate(descriptor, size)
-                    fill_pool(mount)
+            append_until_refused(mount, descriptor, size, b"X" * length)
     for index, (size, _) in enumerate(SIZES):
         assert (mount / str(index)).read_bytes() == b"o" * size
     for index, (size, _) in enumerate(SIZES):
