@@ -8,5 +8,15 @@ The three restored nodes were killed about 0.2 s after the later map had reached
 2. Seven seconds after the restart, the first node led it with an empty log, in the first term of an accepted loss. The second node, which the later map omits for this shard, was a voter.
 3. The later nodes found the fork, took their entries for given up, and rebuilt their replicas. The chunks were not adopted again.
 
-**Not established.** The discarded nodes probably opened the shard under the restored map, which gives it the initial voters (`Reconciler::GetInitialVoters`). It is unknown why the later nodes elected no leader, why their
-responses did not keep the empty log from winning, and whether splits are needed for this. `test_operator_can_keep_either_history[3-False]` runs the same procedure, and did not show it in about 75 runs.
+**A defect that gives this result.** `RaftCore::ConfirmDisk` accepted a replica that had finished its recovery and was only behind its vote floor. It has no responses then, so it replaced the floor by an empty one.
+
+1. The discarded nodes open the shard under the restored map, with the initial voters 1 to 3 and an empty log. Temporary logging showed this in 4 of 24 runs, all of which passed.
+2. The later nodes report the voters 1 and 3 to 6. Nodes 1 and 3 are a minority of those, so they finish their recovery, with the later log as their floor.
+3. If no leader has caught them up by then, `confirm-disk` counts a loss on both and discards the floors. They are a majority of the initial voters.
+
+In a Raft test of these steps, node 1 leads with an empty log in term 4294967297, as in the failed run. The defect needs no split and no fork: two damaged voters of three that are each confirmed twice, before the election, also replace the log of the third.
+
+**Wrong guesses.** `MustBootstrapGroup` does not fit, because it would leave node 2 no voter. The loss also needs no missing response of a later node.
+
+**Not established.** The failure did not recur with logging, so its cause is inferred. It is unknown why the three later nodes elected no leader for 5 s; the Raft test cuts the links between them.
+`test_operator_can_keep_either_history[3-False]` runs the same procedure without splits, and did not show the loss in about 75 runs.
