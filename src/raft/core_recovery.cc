@@ -162,7 +162,9 @@ bool RaftCore::IsRecoveringFromRestore() const {
 
 bool RaftCore::CanConfirmDisk() const {
   if (HasLostMajority() || has_forked_) return true;
-  if (!IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
+  // A replica without `recovery_` misses no response, and must keep its vote floor. If the reporter
+  // fails, RunRecoveryTick starts another recovery.
+  if (!recovery_ || !IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
   // Emptied initial voters of a shard that has moved would elect a second leader with no entries.
   const std::vector<NodeId> assigned_nodes = context_.GetPlacement().assigned_nodes;
   return log_.GetLastPosition() != kRaftBootstrapPosition || assigned_nodes.empty() ||
@@ -188,12 +190,12 @@ bool RaftCore::ConfirmDisk() {
     output_.must_rebuild = true;
     return true;
   }
-  const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
+  const uint64_t highest_term = std::max(term(), recovery_->highest_term());
   const bool must_bootstrap_group = MustBootstrapGroup();
   if (WouldConfirmationLoseData()) CountDataLoss(highest_term, /*is_accepted=*/true);
   if (must_bootstrap_group) BootstrapGroup();
   // The peers that did respond still protect their entries.
-  FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});
+  FinishRecovery(highest_term, recovery_->GetVoteFloor());
   return true;
 }
 

@@ -165,13 +165,7 @@ def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_pr
     keep_one_history(cluster, files, keeps_present)
 
 
-MAY_LOSE_A_SHARD = pytest.mark.xfail(
-    reason="the discarded nodes can replace a shard of the later nodes by an empty one",
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("keeps_present", [True, pytest.param(False, marks=MAY_LOSE_A_SHARD)])
+@pytest.mark.parametrize("keeps_present", [True, False])
 def test_either_history_can_be_kept_although_their_splits_differ(start_cluster, keeps_present):
     cluster, abandoned_files = grow_and_restore(start_cluster, replica_count=3)
     cluster.start(*FIRST_NODES)

@@ -5,6 +5,13 @@
 namespace hivefs {
 namespace {
 
+// The replica that one of three initial voters opens after it has lost its store.
+RaftCoreCluster::DiskImage MakeDamagedInitialDisk(uint32_t node) {
+  RaftCoreCluster::DiskImage disk = RaftCoreCluster(3, 3).CopyDisk(node);
+  disk.state.hard_state.disk_condition = RaftDiskCondition::kDamaged;
+  return disk;
+}
+
 // Nodes 1 to 3 vote and node 1 leads. Nodes 4 and 5 can join.
 class RaftRestartRuleTest : public testing::Test {
  protected:
@@ -243,6 +250,45 @@ TEST_F(RaftRestartRuleTest, ConfirmDiskEndsStallWithoutQuorum) {
   EXPECT_FALSE(WaitForLeader());
   EXPECT_TRUE(cluster_.GetCore(2).ConfirmDisk());
   EXPECT_TRUE(WaitForLeader());
+}
+
+TEST_F(RaftRestartRuleTest, RepeatedConfirmDiskKeepsSurvivingLog) {
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  for (const uint32_t node : {1, 2}) cluster_.RestartWithDisk(node, MakeDamagedInitialDisk(node));
+  EXPECT_FALSE(WaitForLeader());
+  for (const uint32_t node : {1, 2}) {
+    EXPECT_TRUE(cluster_.GetCore(node).ConfirmDisk());
+    EXPECT_FALSE(cluster_.GetCore(node).ConfirmDisk());
+  }
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(1, index); }));
+  EXPECT_EQ(cluster_.FindLeader(), 3U);
+}
+
+TEST(RaftRestartRuleSizeTest, ConfirmDiskKeepsVoteFloorOfRecoveredInitialVoters) {
+  RaftCoreCluster cluster(6, 3);
+  cluster.RunFor(1s);
+  ASSERT_TRUE(cluster.ChangeVoters({1, 3, 4, 5, 6}));
+  cluster.RunFor(1s);
+  const uint64_t index = cluster.GetCommittedIndex();
+  // Nodes 4 to 6 respond to the initial voters, but cannot elect a leader.
+  for (const uint32_t sender : {4, 5, 6}) {
+    for (const uint32_t receiver : {4, 5, 6}) cluster.CutLink(sender, receiver);
+    cluster.RestartNode(sender);
+  }
+  for (const uint32_t node : {1, 2, 3}) {
+    cluster.SetPlacement(node, {.assigned_nodes = MakeNodeIds({1, 3, 4, 5, 6})});
+    cluster.RestartWithDisk(node, MakeDamagedInitialDisk(node));
+  }
+  cluster.RunFor(500ms);
+  for (const uint32_t node : {1, 3}) {
+    ASSERT_FALSE(cluster.GetCore(node).GetStatus().is_recovering);
+    EXPECT_FALSE(cluster.GetCore(node).ConfirmDisk());
+  }
+  cluster.RunFor(10s);
+  ASSERT_EQ(cluster.FindLeader(), 0U);
+  cluster.HealLinks();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.HasApplied(1, index); }));
 }
 
 TEST(RaftRestartRuleSizeTest, RemovalOfSilentVoterEndsRecovery) {
