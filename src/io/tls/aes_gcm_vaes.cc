@@ -13,6 +13,9 @@
 // The mode is that of NIST SP 800-38D. GHASH is computed as POLYVAL of the byte-reversed blocks
 // (RFC 8452, appendix A). No branch or address depends on the key or on the data.
 // NOLINTBEGIN(modernize-avoid-c-arrays): std::array drops the attributes of a vector type.
+#pragma clang diagnostic push
+// With a sanitizer, the compiler cannot unroll every loop.
+#pragma clang diagnostic ignored "-Wpass-failed"
 #pragma clang attribute push(__attribute__((target("avx2,aes,pclmul,vaes,vpclmulqdq"))), \
                              apply_to = function)
 
@@ -299,6 +302,7 @@ class VaesAesGcm final : public AesGcm {
 }  // namespace hivefs
 
 #pragma clang attribute pop
+#pragma clang diagnostic pop
 // NOLINTEND(modernize-avoid-c-arrays)
 
 #endif
