@@ -658,6 +658,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 ### Bugs found during the work on release 0.4.0
 
 - [1610](bugs/1610-gc-ran-during-a-fork.md) GC ran during a reported fork
+- [1611](bugs/1611-discarded-nodes-replaced-a-kept-shard.md) `confirm-disk` discarded a vote floor, so an empty log replaced intact replicas
 - [1701](bugs/1701-delayed-uploads-stalled-duplicates.md) One new chunk stalled a stream of duplicates
 - [1801](bugs/1801-mirror-finds.md) A stalled mirror run gave an old name to a later tree
 - [1802](bugs/1802-link-count-under-a-removed-name.md) The audit saw a link count of 1 under a name that was being removed (no bug)

@@ -1,6 +1,6 @@
 # Discarded nodes replaced a shard of the kept history
 
-**Open.** In 1 of 11 runs of `test_either_history_can_be_kept_although_their_splits_differ[False]`, two files of the kept history lost a chunk each. The pool reported `data_lost`, and `fsck` named the files.
+In 1 of 11 runs of `test_either_history_can_be_kept_although_their_splits_differ[False]`, two files of the kept history lost a chunk each. The pool reported `data_lost`, and `fsck` named the files.
 
 The three restored nodes were killed about 0.2 s after the later map had reached them, and one had not applied it yet. They restarted with `store.damaged`, and the test accepted their loss. The logs show for one chunk shard:
 
@@ -16,7 +16,11 @@ The three restored nodes were killed about 0.2 s after the later map had reached
 
 In a Raft test of these steps, node 1 leads with an empty log in term 4294967297, as in the failed run. The defect needs no split and no fork: two damaged voters of three that are each confirmed twice, before the election, also replace the log of the third.
 
+**Fix.** `CanConfirmDisk` requires a running recovery. If the reporter of the floor fails, the replica starts one within 1 s, and a confirmation works again.
+`ConfirmDiskKeepsVoteFloorOfRecoveredInitialVoters` and `RepeatedConfirmDiskKeepsSurvivingLog` lose a committed entry without the fix. The system test then passed 33 of 33 runs, but none of them reached step 3.
+
 **Wrong guesses.** `MustBootstrapGroup` does not fit, because it would leave node 2 no voter. The loss also needs no missing response of a later node.
 
 **Not established.** The failure did not recur with logging, so its cause is inferred. It is unknown why the three later nodes elected no leader for 5 s; the Raft test cuts the links between them.
 `test_operator_can_keep_either_history[3-False]` runs the same procedure without splits, and did not show the loss in about 75 runs.
+A confirmation during a later recovery still counts only the responses to that recovery, so it can discard the floor of a running voter whose response is late. No test covers that.
