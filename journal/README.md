@@ -256,6 +256,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [163](decisions/163-storm-bystanders.md) Bystanders in a replay storm
 - [164](decisions/164-large-pool-batches.md) Duplicates on 24 nodes
 - [1800](decisions/1800-scale-on-one-machine.md) Scale on one machine
+- [1810](decisions/1810-figures-of-0.4.0.md) Figures against 0.3.0 and at scale on an idle machine
 
 ### Testing
 
