@@ -662,4 +662,5 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1611](bugs/1611-discarded-nodes-replaced-a-kept-shard.md) `confirm-disk` discarded a vote floor, so an empty log replaced intact replicas
 - [1701](bugs/1701-delayed-uploads-stalled-duplicates.md) One new chunk stalled a stream of duplicates
 - [1801](bugs/1801-mirror-finds.md) A stalled mirror run gave an old name to a later tree
+- [1803](bugs/1803-zeros-after-a-remote-truncation.md) A read returned zeros after another host had truncated and rewritten the file (open)
 - [1802](bugs/1802-link-count-under-a-removed-name.md) The audit saw a link count of 1 under a name that was being removed (no bug)
