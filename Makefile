@@ -8,6 +8,8 @@ FILTER ?= *
 
 PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto --dist=loadgroup
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
+# A history audit of a sanitized program keeps more than four cores busy.
+SANITIZED_TESTS := -m sanitized --cores-per-worker=6
 require_variable = $(if $($(1)),,$(error $(1) is not set. Example: make $@ $(1)=$(2)))
 
 .PHONY: all configure demo clean packages test-packages lint-packages
@@ -134,7 +136,7 @@ address-sanitizer-simulation-test: build-address-sanitizer
 	build-address/simulator --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 
 address-sanitizer-system-test: build-address-sanitizer
-	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) -m sanitized
+	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) $(SANITIZED_TESTS)
 
 build-thread-sanitizer: test-packages
 	cmake -G Ninja -S . -B build-thread -DHIVEFS_SANITIZE=thread $(SANITIZER_OPTIONS)
@@ -143,7 +145,7 @@ build-thread-sanitizer: test-packages
 thread-sanitizer-test: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread-sanitizer-suppressions.txt
 thread-sanitizer-test: build-thread-sanitizer
 	scripts/run-unit-tests build-thread/io_tests
-	HIVEFS_PROGRAM=build-thread/hivefs $(PYTEST) -m sanitized
+	HIVEFS_PROGRAM=build-thread/hivefs $(PYTEST) $(SANITIZED_TESTS)
 
 lint: lint-packages
 	scripts/lint
