@@ -84,10 +84,7 @@ unit-test: build-tests
 simulation-test: build-tests
 	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
-	build/simulator --kind=kernel --count=133 --jobs=$(JOBS)
-	@# Seed 134 is the expected failure of an open bug (docs/reference/known-issues.md).
-	build/simulator --kind=kernel --seed=134 | grep -E ' 1 passed|has zeros that nobody wrote'
-	build/simulator --kind=kernel --seed=135 --count=466 --jobs=$(JOBS)
+	build/simulator --kind=kernel --count=600 --jobs=$(JOBS)
 	build/simulator --erasure-coded --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 
 # Most of these tests wait more than they compute (journal/decisions/1000-concurrent-checks.md).

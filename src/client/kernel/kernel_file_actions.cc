@@ -40,6 +40,7 @@ std::optional<KernelFile::Action> KernelFile::TakePageAction() {
   return Action{.kind = Kind::kRemovePages,
                 .range = range,
                 .padded_page = pages_.BeginPaddingRemoval(range),
+                .size = unpadded_size_,
                 .ticket = requested_ticket_};
 }
 

@@ -36,6 +36,16 @@ void FileUpdater::Stop() {
   tasks_.CancelAll();
 }
 
+// Another thread drops these pages at an unknown time, so an earlier probe of a reader is void.
+Task<> FileUpdater::WaitForReaders(KernelFileInode& node) {
+  if (node.has_truncated_reply) readers_.RecordPaddedPage(node.id);
+  if (node.has_truncated_reply || node.blocked_invalidation_count > 0) {
+    readers_.RecordForcedDrop(node);
+  }
+  node.has_truncated_reply &= node.file.MayBeTruncatingPages();
+  return readers_.Wait(node);
+}
+
 void FileUpdater::StartUpdate(const KernelFileInodePointer& node) {
   if (!node->file.IsCurrent()) node->file.RequestUpdate();
   RunActions(node);

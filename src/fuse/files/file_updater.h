@@ -28,10 +28,7 @@ class FileUpdater {
   void Stop();
   PaddedPageReaders& readers() { return readers_; }
   // Waits until no read call has a dropped padded page, whose zeros a higher size would expose.
-  Task<> WaitForReaders(KernelFileInode& node) {
-    if (node.blocked_invalidation_count > 0) readers_.RecordForcedDrop(node);
-    return readers_.Wait(node);
-  }
+  Task<> WaitForReaders(KernelFileInode& node);
 
   void StartUpdate(const KernelFileInodePointer& node);
   // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This

@@ -91,8 +91,9 @@ Task<bool> FileUpdater::RemovePagesUnderReaders(KernelFileInodePointer node, Act
   const KernelFile& file = node->file;
   // A READ reply may pad this page before the invalidation reaches it.
   const FileRange last_page = GetPageRange(file.size());
-  const bool may_have_last_page =
-      last_page.begin < file.kernel_size().max() && last_page.Overlaps(action.range);
+  // The size of the preceding removal can reach the kernel during this one.
+  const uint64_t max_size = std::max(file.kernel_size().max(), action.size);
+  const bool may_have_last_page = last_page.begin < max_size && last_page.Overlaps(action.range);
   std::vector<FileRange> ranges{action.range};
   if (may_have_last_page) ranges = ExcludeRange(ranges, last_page);
   if (action.padded_page) ranges = ExcludeRange(ranges, *action.padded_page);

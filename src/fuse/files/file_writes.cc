@@ -12,6 +12,14 @@ constexpr Duration kWritebackTimeout = 5s;
 
 using Handle = KernelFile::Handle;
 
+// A thread can splice the last page of a tracked handle without a request. So from now on, growth
+// after a drop waits for all threads. That costs little beside a throttled write.
+void StopTrackingReadOnlyHandles(KernelFile& file) {
+  for (auto [id, handle] : std::map(file.handles())) {
+    if (!handle.is_writable && std::exchange(handle.is_tracked, false)) file.SetHandle(id, handle);
+  }
+}
+
 }  // namespace
 
 Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, WriteFlags flags) {
@@ -125,7 +133,10 @@ Task<Status> FileWrites::SyncWrite(KernelFileInodePointer node, FileHandleId han
 
 // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
 Task<> FileWrites::HideWaitingWrite(WriteCall& write, bool is_owned) {
-  if (is_owned) co_await SleepFor(kThrottledWriteDelay);
+  if (is_owned) {
+    co_await SleepFor(kThrottledWriteDelay);
+    StopTrackingReadOnlyHandles(write.node->file);
+  }
   const Future<> drop = updater_.StartDrop(write.node, {write.range});
   co_await drop;
   write.ForgetCachedWrite();

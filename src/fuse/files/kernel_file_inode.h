@@ -69,6 +69,8 @@ struct KernelFileInode {
   TimePoint fill_deadline;              // After it, the page is invalidated instead.
   bool was_truncated = false;
   bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
+  // A thread that has lowered the size may zero and drop the pages of an answered READ request.
+  bool has_truncated_reply = false;
   bool awaits_fill = false;
   bool delays_opens = false;  // A removal covers the last page, because it has found no reader.
 

@@ -59,13 +59,10 @@ Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
         readers.AddPageReader(*node, call.handle, call.thread_id);
       }
       if (data_end < range.end || file.HasOutdatedSizes()) readers.RecordPaddedPage(call.node);
-      if (data_end < range.end) {
-        // A call from before a truncation can cache a page beyond the size.
-        node->has_surplus_pages |=
-            node->was_truncated && GetPageRange(range.end - 1).begin >= file.kernel_size().min();
-        // The thread that lowered the size may still be dropping pages.
-        if (ticket || file.MayBeTruncatingPages()) readers.RecordForcedDrop(*node);
-      }
+      // A call from before a truncation can cache a page beyond the size.
+      node->has_surplus_pages |= data_end < range.end && node->was_truncated &&
+                                 GetPageRange(range.end - 1).begin >= file.kernel_size().min();
+      node->has_truncated_reply |= ticket || file.MayBeTruncatingPages();
       // For a partial page, the kernel would first zero all of it, also if it is still mapped.
       const FileRange padding = GetPaddingRange(data_end);
       if (!padding.IsEmpty() && padding.end <= range.end) {

@@ -1,25 +1,39 @@
 #include "fuse/files/file_updater.h"
 
+#include "async/wait.h"
 #include "fuse/files/file_coherence.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
 namespace {
 
+constexpr pid_t kThreadId = 7;
+
 // Each eviction succeeds.
 struct EvictingNodeAccess final : NodeAccess {
-  Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,
+  Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange page,
                               bool /*awaits_lock*/) override {
+    evicted_pages.push_back(page);
     return MakeReadyFuture(PageState::kNotUpToDate);
   }
   Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
+  Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
+                                                  uint32_t /*mark_count*/) override {
+    return lookup_results.emplace_back().GetFuture();
+  }
 
   Promise<> lock_result;
+  std::vector<FileRange> evicted_pages;
+  std::vector<Promise<std::optional<Attributes>>> lookup_results;
 };
 
 struct FakeCallerInspector final : CallerInspector {
-  Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
-    return MakeReadyFuture(std::optional(reader_state));
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override {
+    const ReaderState sleeping_state{.may_be_reading = false};
+    return MakeReadyFuture(std::optional(thread_id == kThreadId ? reader_state : sleeping_state));
+  }
+  Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override {
+    return MakeReadyFuture(std::optional(std::vector{kThreadId}));
   }
 
   ReaderState reader_state;
@@ -53,14 +67,15 @@ struct UnreachableDevice final : EvictingDevice {
   bool is_runnable = true;
 };
 
-// `handle` is a write-only handle of "/file". Returns the node of that file.
-Task<Result<KernelNodeId>> AddDirectHandle(SimulatedMount& mount, FileCoherence& files,
-                                           FileHandleId handle) {
+// `handle` is a handle of "/file" with `flags`, and is direct if write-only. Returns that file's
+// node.
+Task<Result<KernelNodeId>> AddHandle(SimulatedMount& mount, FileCoherence& files,
+                                     FileHandleId handle, int flags = O_WRONLY) {
   AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
   const KernelNodeId node = mount.filesystem().GetKernelInodeTable().AddLookup(target.inode);
   files.sizes().PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
-  OpenReply reply{.handle = handle, .direct_io = true};
-  HIVEFS_CO_TRY(co_await files.handles().AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+  OpenReply reply{.handle = handle, .direct_io = flags == O_WRONLY};
+  HIVEFS_CO_TRY(co_await files.handles().AddHandle(node, reply, flags, /*thread_id=*/0));
   co_return node;
 }
 
@@ -70,7 +85,6 @@ using FileUpdaterTest = OpenFileFixture<SimulationTest>;
 TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
   RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
     constexpr FileHandleId kHandle{1};
-    constexpr pid_t kThreadId = 7;
     constexpr uint64_t kOldSize = 100;
     constexpr uint64_t kNewSize = 3 * kKernelPageSize;
     EvictingDevice device;
@@ -95,6 +109,99 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
   });
 }
 
+// The lookup that has lowered the size waits for the lock of a page, and then zeroes its end. So a
+// READ reply without padding gives its caller a padded page.
+TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageThatALowerSizeHasPadded) {
+  constexpr uint64_t kLowSize = 1024;
+  constexpr uint64_t kSize = 3 * kKernelPageSize;
+  CommitFile(0, "/file", std::string(kSize, 'x'));
+  const TestFile file = OpenPath(0, "/file", O_RDONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node =
+        HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDONLY));
+    files.RecordRemoteChange(InodeId{node.value}, kLowSize, /*is_rewritten=*/true);
+    co_await SleepFor(1500us);
+    files.RecordRemoteChange(InodeId{node.value}, kSize, /*is_rewritten=*/true);
+    const auto lookups = device.access.lookup_results;
+    EXPECT_EQ(lookups.size(), 2);
+    Attributes attributes;
+    attributes.size = kLowSize;
+    lookups.at(1).SetValue(attributes);
+
+    std::function<void()> on_error_reply;
+    const FileCall call{node, file.handle, kThreadId, &on_error_reply};
+    const BufferList page = HIVEFS_CO_TRY(co_await files.reads().ReadPages(call, GetPageRange(0)));
+    EXPECT_EQ(GetTotalSize(page), kKernelPageSize);
+    lookups.at(0).SetValue(attributes);
+    co_await SleepFor(10s);
+    EXPECT_NE(files.sizes().GetKnownSize(node), kSize);
+
+    device.inspector.reader_state.may_be_reading = false;
+    co_await SleepFor(1s);
+    EXPECT_EQ(files.sizes().GetKnownSize(node), kSize);
+    co_return Status();
+  });
+}
+
+// The file grows twice. The first size reaches the kernel while the second removal is in progress,
+// and lets a reader take the new last page.
+TEST_F(FileUpdaterTest, RemovalKeepsALastPageThatAConcurrentSizeExposes) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileUpdater updater(mount.filesystem(), device);
+    const auto node = std::make_shared<KernelFileInode>(
+        KernelNodeId{2}, InodeId{2}, KernelFile(KernelFile::Summary{kKernelPageSize}));
+    KernelFile& file = node->file;
+    file.SetHandle(1, {.is_open = true});
+    file.pages().BeginRead(GetPageRange(0));
+    file.RecordRemoteChange(kKernelPageSize + 100, /*is_rewritten=*/false);
+    const KernelFile::Action first_removal = file.TakeAction().value();
+    file.RecordRemoteChange(kKernelPageSize + 200, /*is_rewritten=*/false);
+    file.CompleteAction(first_removal);
+    updater.RunActions(node);
+    co_await SleepFor(1ms);
+    EXPECT_EQ(device.access.evicted_pages, std::vector{GetPageRange(kKernelPageSize)});
+    co_return Status();
+  });
+}
+
+// The thread kThreadId splices the last page, and has never sent a request.
+TEST_F(FileUpdaterTest, ThrottledExtensionWaitsForAnUnknownReader) {
+  CommitFile(0, "/file", "old");
+  const TestFile writer = OpenPath(0, "/file", O_RDWR);
+  const TestFile reader = OpenPath(0, "/file", O_RDONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node =
+        HIVEFS_CO_TRY(co_await AddHandle(mount, files, writer.handle, O_RDWR));
+    HIVEFS_CO_TRY(co_await AddHandle(mount, files, reader.handle, O_RDONLY));
+    std::function<void()> on_error_reply;
+    const FileCall read_call{node, reader.handle, 0, &on_error_reply};
+    HIVEFS_CO_TRY(co_await files.reads().ReadPages(read_call, GetPageRange(0)));
+
+    const FileCall write_call{node, writer.handle, 0, &on_error_reply};
+    const WriteFlags flags{.prepare = []() -> Task<Status> {
+      co_await SleepFor(1s);
+      co_return Status();
+    }};
+    TaskScope writes;
+    writes.Spawn([&]() -> Task<> {
+      const Status status =
+          co_await files.writes().Write(write_call, 3, Buffer::CopyFrom("new"), flags);
+      EXPECT_TRUE(status.ok());
+    });
+    co_await SleepFor(10s);
+    EXPECT_EQ(writes.size(), 1);
+    device.inspector.reader_state.may_be_reading = false;
+    co_await SleepFor(1s);
+    EXPECT_EQ(writes.size(), 0);
+    co_return Status();
+  });
+}
+
 TEST_F(FileUpdaterTest, WriteWaitsForADescheduledDropIfItsPageCannotBeProbed) {
   RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
     constexpr FileRange kRange{0, 10};
@@ -115,6 +222,43 @@ TEST_F(FileUpdaterTest, WriteWaitsForADescheduledDropIfItsPageCannotBeProbed) {
   });
 }
 
+// A known issue: the drop sleeps on a reader's lock of the page, which lacks the write's bytes.
+TEST_F(FileUpdaterTest, AWriteToAnUnreachableNodeIsExpectedToPrecedeASleepingDrop) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    constexpr FileRange kRange{0, 10};
+    UnreachableDevice device;
+    device.is_runnable = false;
+    FileUpdater updater(mount.filesystem(), device);
+    const auto node = std::make_shared<KernelFileInode>(KernelNodeId{2}, InodeId{2},
+                                                        KernelFile(KernelFile::Summary{100}));
+    node->file.pages().BeginCachedWrite(kRange);
+    EXPECT_TRUE(co_await AwaitFor(1s, updater.DropWrittenPages(node, kRange)));
+    EXPECT_EQ(device.results.size(), 1);  // The drop, which has not completed.
+    co_return Status();
+  });
+}
+
+// A known issue: the kernel repeats the copy by writes, and a signal can end those.
+TEST_F(FileUpdaterTest, ACopyThatEndsWithinAPageIsExpectedToTakeEffectDespiteItsError) {
+  CommitFile(0, "/source", "new");
+  CommitFile(0, "/file", std::string(kKernelPageSize, 'x'));
+  const TestFile source = OpenPath(0, "/source", O_RDONLY);
+  const TestFile file = OpenPath(0, "/file", O_RDWR);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDWR));
+    std::function<void()> on_error_reply;
+    const FileCall call{node, file.handle, 0, &on_error_reply};
+    // The kernel has limited the length by a size from before the source's truncation.
+    const CopyRange copy{source.handle, 0, file.handle, 0, kKernelPageSize};
+    const Result<uint64_t> result = co_await files.ranges().CopyFileRange(call, copy, nullptr, {});
+    EXPECT_EQ(result.status().ToErrno(), EOPNOTSUPP);
+    EXPECT_TRUE(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")).starts_with("newx"));
+    co_return Status();
+  });
+}
+
 // The thread that would take the inode lock, and so clear the outdated size, never runs.
 TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
   CommitFile(0, "/file", "old");
@@ -122,7 +266,7 @@ TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
   RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
     EvictingDevice device;
     FileCoherence files(mount.filesystem(), device);
-    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle));
     const Buffer data = Buffer::CopyFrom("new");
     HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, data, {}));
     files.RecordRemoteChange(InodeId{node.value}, 6, /*is_rewritten=*/false);
@@ -148,7 +292,7 @@ TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
   RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
     EvictingDevice device;
     FileCoherence files(mount.filesystem(), device);
-    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle));
     const Buffer data = Buffer::CopyFrom("n");
     HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 9, data, {}));
     files.RecordRemoteChange(InodeId{node.value}, 10, /*is_rewritten=*/false);
@@ -175,7 +319,7 @@ TEST_F(FileUpdaterTest, WritebackDoesNotExtendTheFile) {
   RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
     EvictingDevice device;
     FileCoherence files(mount.filesystem(), device);
-    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle));
     std::function<void()> on_error_reply;
     const FileCall call{node, file.handle, 0, &on_error_reply};
     const WriteFlags flags{.is_writeback = true};

@@ -9,8 +9,9 @@ constexpr FileHandleId kHandle{1};
 constexpr pid_t kThreadId = 7;
 
 struct FakeCallerInspector : CallerInspector {
-  Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
-    return MakeReadyFuture(state);
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override {
+    const bool is_sleeping = std::ranges::count(sleeping_ids, thread_id) > 0;
+    return MakeReadyFuture(is_sleeping ? ReaderState{.may_be_reading = false} : state);
   }
 
   Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override {
@@ -20,6 +21,7 @@ struct FakeCallerInspector : CallerInspector {
 
   std::optional<ReaderState> state = ReaderState();
   std::optional<std::vector<pid_t>> runnable_ids = std::vector{kThreadId};
+  std::vector<pid_t> sleeping_ids;
   int scan_count = 0;
 };
 
@@ -176,6 +178,32 @@ TEST_F(PaddedPageReadersTest, ScansNoThreadsForATrackedHandleOrWithoutPadding) {
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
   EXPECT_EQ(inspector_.scan_count, 0);
+}
+
+// The next three tests show known issues (docs/reference/known-issues.md).
+TEST_F(PaddedPageReadersTest, ASpliceWithoutARequestIsExpectedToBeMissedOnATrackedHandle) {
+  constexpr pid_t kOpenerId = kThreadId + 1;
+  node_.file.SetHandle(kHandle.value, {.is_open = true, .is_tracked = true});
+  inspector_.sleeping_ids = {kOpenerId};
+  readers_.Add(node_, kHandle, kOpenerId);
+  DropPageAndStartWait();
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+}
+
+TEST_F(PaddedPageReadersTest, AReaderThatSleepsOnTheNextPageIsExpectedToBeMissed) {
+  readers_.AddPageReader(node_, kHandle, kThreadId);
+  node_.file.pages().BeginCachedWrite({kKernelPageSize, kKernelPageSize + 1});
+  inspector_.sleeping_ids = {kThreadId};
+  DropPageAndStartWait();
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+}
+
+TEST_F(PaddedPageReadersTest, AReaderOutsideThePidNamespaceIsExpectedToBeMissed) {
+  node_.file.SetHandle(kHandle.value, {.is_open = true});
+  inspector_.runnable_ids->clear();  // The mount's /proc does not list that reader.
+  DropPageAndStartWait();
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+  EXPECT_EQ(inspector_.scan_count, 1);
 }
 
 }  // namespace
