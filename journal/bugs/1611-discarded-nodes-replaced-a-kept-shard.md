@@ -23,4 +23,7 @@ In a Raft test of these steps, node 1 leads with an empty log in term 4294967297
 
 **Not established.** The failure did not recur with logging, so its cause is inferred. It is unknown why the three later nodes elected no leader for 5 s; the Raft test cuts the links between them.
 `test_operator_can_keep_either_history[3-False]` runs the same procedure without splits, and did not show the loss in about 75 runs.
-A confirmation during a later recovery still counts only the responses to that recovery, so it can discard the floor of a running voter whose response is late. No test covers that.
+
+**A second window.** A replica behind its floor refreshes it every second, and each refresh begins without responses. A confirmation in that round trip discarded the floor of a running voter.
+It is now skipped until the floor's reporter has left a refresh unanswered for 2 s (`ConfirmDiskKeepsVoteFloorUntilItsReporterStaysSilent`).
+The first form counted from the reporter's last response, which is old while a leader sends a snapshot; a review found that. It also found that a confirmation without `--accept-data-loss` checked for a loss only before it acted, and could count one. A node that is silent for longer looks like the dead one whose loss the operator accepts.

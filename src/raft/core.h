@@ -407,6 +407,7 @@ class RaftCore {
   // The restart rule. After the first recovery, later ones only refresh `vote_floor_`.
   bool is_recovering_ = true;
   std::optional<RaftRecovery> recovery_;
+  TimePoint recovery_start_time_;
   TimePoint recovery_request_time_;
   RaftVoteFloor vote_floor_;  // Its reporter is cleared if that node has lost the entry.
   TimePoint vote_floor_time_;

@@ -6,6 +6,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kVoteFloorRefreshInterval = 1s;
+// Until a recovery has lasted this long, the reporter of the vote floor counts as running.
+constexpr Duration kReporterSilenceTimeout = 2s;
 // Gives the former leader of a parent time to win the first election of each child.
 constexpr Duration kElectionDelayAfterSplit = 300ms;
 
@@ -13,6 +15,7 @@ constexpr Duration kElectionDelayAfterSplit = 300ms;
 
 void RaftCore::StartRecovery() {
   recovery_.emplace(self_, ++round_, memberships_at_removal_, IsRecoveringFromRestore());
+  recovery_start_time_ = context_.GetTime();
   recovery_request_time_ = {};
   RunRecoveryTick();
 }
@@ -161,7 +164,14 @@ bool RaftCore::IsRecoveringFromRestore() const {
 }
 
 bool RaftCore::CanConfirmDisk() const {
-  if (HasLostMajority() || has_forked_) return true;
+  if (has_forked_) return true;
+  // Each refresh of the vote floor begins without responses, and would confirm an empty floor.
+  if (recovery_ && IsBehindVoteFloor() && vote_floor_.reporter &&
+      !recovery_->HasResponse(vote_floor_.reporter) &&
+      context_.GetTime() < recovery_start_time_ + kReporterSilenceTimeout) {
+    return false;
+  }
+  if (HasLostMajority()) return true;
   // A replica without `recovery_` misses no response, and must keep its vote floor. If the reporter
   // fails, RunRecoveryTick starts another recovery.
   if (!recovery_ || !IsAwaitingPeers() || !membership().HasVoter(self_)) return false;

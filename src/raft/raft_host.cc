@@ -316,7 +316,10 @@ class RaftHostImpl final : public RaftHost {
     const std::vector<bool> was_waiting =
         co_await CallAllGroups([accept_data_loss](RaftGroup& group) {
           RaftCore& core = group.GetMutableCore();
-          return (!accept_data_loss || core.ListSilentSuccessors().empty()) && core.ConfirmDisk();
+          // The replica may have begun to need an accepted loss since the check above.
+          const bool is_allowed = accept_data_loss ? core.ListSilentSuccessors().empty()
+                                                   : !core.WouldConfirmationLoseData();
+          return is_allowed && core.ConfirmDisk();
         });
     co_return std::ranges::count(was_waiting, true);
   }

@@ -1,5 +1,6 @@
 """The first nodes continue from a backup that precedes a growth, and then later nodes start."""
 
+import re
 import shutil
 import time
 
@@ -15,9 +16,13 @@ LATER_NODES = [f"node-{index}" for index in range(3, 7)]
 
 
 def has_copies_on_later_nodes(cluster, path):
+    def list_replicated_extents():
+        extents = cluster.query_admin("info", f"/{path}")["extents"]
+        return all(len(extent["replicas"]) >= 3 for extent in extents) and extents
+
     return all(
         any(set(replica["path"].split("/")) & set(LATER_NODES) for replica in extent["replicas"])
-        for extent in cluster.query_admin("info", f"/{path}")["extents"]
+        for extent in wait_until(list_replicated_extents)
     )
 
 
@@ -92,11 +97,30 @@ def create_two_histories(start_cluster, replica_count):
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_count):
     cluster, *_ = create_two_histories(start_cluster, replica_count)
-    removal_count = count_log_lines(cluster, FIRST_NODES, "removed the replica")
+    log_sizes = {node: len(cluster.read_log(node)) for node in FIRST_NODES}
+
+    def list_events(pattern):
+        """Returns the time, the shard and the node of each new log line with `pattern`."""
+        return [
+            (*match, node)
+            for node, size in log_sizes.items()
+            for match in re.findall(rf"(\S+ \S+) info: {pattern}", cluster.read_log(node)[size:])
+        ]
+
     cluster.start("node-3")
     wait_until(lambda: list_forked_nodes(cluster), timeout=60)
-    assert count_log_lines(cluster, FIRST_NODES, "removed the replica") == removal_count
     assert "two histories" in cluster.run_admin("fsck", check=False).stderr
+    # The later map also moves shards among the first nodes, which keeps their present history.
+    removals = list_events(r"removed the replica of shard (\d+)")
+    installations = list_events(r"shard (\d+) on node \d+ installed a snapshot")
+    for removal_time, shard, node in removals:
+        earlier_copies = [
+            event
+            for event in installations
+            if event[0] <= removal_time and event[1] == shard and event[2] != node
+        ]
+        assert earlier_copies, f"{node} removed shard {shard}, which no other first node received"
+        installations.remove(earlier_copies[0])
 
 
 def test_node_add_repeats_no_id_of_a_node_that_its_directory_knows(start_cluster):
