@@ -46,7 +46,11 @@ Task<Status> FetchChunkReports(ShardRouter& router, std::shared_ptr<const ShardM
     if (!shard.HasReplicaOn(node.id)) continue;
     const auto reply =
         co_await router.GetEndpoint().Call(node.address, shard.id, LocateChunksRequest{hashes});
-    for (size_t index = 0; reply.ok() && reply->node == node.id && index < hashes.size(); ++index) {
+    if (!reply.ok() || reply->node != node.id) {
+      report.unavailable_nodes.insert(node.name);
+      continue;
+    }
+    for (size_t index = 0; index < hashes.size(); ++index) {
       if (const auto& copy = reply->copies.at(index))
         report.chunks[hashes[index]].copies[node.name] = *copy;
     }

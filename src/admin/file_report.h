@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct FileReport {
   std::vector<Extent> extents;
   bool has_more_extents = false;
   std::map<ChunkHash, ChunkReport> chunks;
+  std::set<std::string> unavailable_nodes;  // `chunks` omits any copies that they have.
 };
 
 // Describes the file at the pool path `path`, with up to `max_extent_count` extents from `offset`.

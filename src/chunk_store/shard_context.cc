@@ -170,9 +170,10 @@ void ChunkShardContext::RefreshPosition() {
   constexpr std::string_view kPositionKey = "p";
   position_ = FindPosition(*info_, node.options.node);
   ShardStore& store = replica.GetLocalStore();
-  if ((is_coded && !position_) || FindStoredValue<uint32_t>(store, kPositionKey) == position_)
-    return;
-  copies.RequestReconciliation();
+  if (FindStoredValue<uint32_t>(store, kPositionKey) == position_) return;
+  // A coded replica without a position accepts every record that it has, and ends its repair. So it
+  // reconciles when it gets a position, even its former one.
+  if (position_ || !is_coded) copies.RequestReconciliation();
   if (position_) {
     store.Put(kPositionKey, EncodeToString(*position_));
   } else {

@@ -40,6 +40,7 @@ JsonValue ConvertReportToJson(const std::string& path, const FileReport& report)
           {"size", report.inode.attributes.size},
           {"mapped_bytes", report.inode.attributes.mapped_bytes},
           {"owner", report.inode.owner.journal ? JsonValue(report.owner_name) : JsonValue()},
+          {"unavailable_nodes", report.unavailable_nodes},
           {"has_more_extents", report.has_more_extents},
           {"extents", extents}};
 }
@@ -53,6 +54,10 @@ std::string FormatReport(const std::string& path, const FileReport& report) {
                                          FormatSize(inode.attributes.mapped_bytes))},
                    {"Owner:", inode.owner.journal ? report.owner_name : "none"}});
   if (report.extents.empty()) return text;
+  if (!report.unavailable_nodes.empty()) {
+    text += fmt::format("The replicas on these nodes are unknown, since they did not answer: {}\n",
+                        fmt::join(report.unavailable_nodes, ", "));
+  }
   constexpr size_t kHashDigitCount = 16;
   std::vector<TableRow> rows{{"OFFSET", "LENGTH", "CHUNK", "REFERENCES", "REPLICAS"}};
   for (const Extent& extent : report.extents) {

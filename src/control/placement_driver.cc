@@ -28,13 +28,26 @@ constexpr int kLostTimeoutFactor = 10;
 void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports& reports,
                                   ShardMap& next_map) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(next_map)) {
+    bool has_postponed_move = false;
     for (ShardInfo& shard : shards) {
       const ShardInfo& current_shard = *current_map.FindShard(shard.id);
       const auto is_outdated_target = [&](NodeId node) {
         return !current_shard.HasReplicaOn(node) &&
                reports.at(node).map_version != current_map.version;
       };
-      if (std::ranges::any_of(shard.nodes, is_outdated_target)) shard = current_shard;
+      if (std::ranges::none_of(shard.nodes, is_outdated_target)) continue;
+      shard = current_shard;
+      has_postponed_move = true;
+    }
+    if (!has_postponed_move) continue;
+    // A new order of a shard's nodes can assume the postponed moves. The next plan could revert it,
+    // and each such map would make the targets outdated again.
+    for (ShardInfo& shard : shards) {
+      const ShardInfo& current_shard = *current_map.FindShard(shard.id);
+      if (shard.leaving_nodes.empty() && current_shard.leaving_nodes.empty() &&
+          std::ranges::is_permutation(shard.nodes, current_shard.nodes)) {
+        shard = current_shard;
+      }
     }
   }
 }

@@ -55,7 +55,8 @@ bool IsFirstDiskDetached(Disk& disk, const NodeOptions& options) {
 
 Task<Status> ReplaceFileOnFirstDisk(Disk& disk, const NodeOptions& options, std::string name,
                                     std::string content) {
-  const std::string& directory = options.data_directories.front();
+  // A copy, because the addition of a disk can reallocate the list during the open.
+  const std::string directory = options.data_directories.front();
   HIVEFS_CO_TRY(co_await disk.OpenFile(directory + kStampName, {.read_only = true}));
   co_return co_await ReplaceWholeFile(disk, directory, std::move(name), std::move(content));
 }
@@ -149,6 +150,7 @@ Task<Result<bool>> DataDirectories::AddDirectory(std::string path) {
   HIVEFS_CO_TRY(co_await disk_->CreateDirectories(path + "/containers"));
   const std::vector<std::string> names =
       HIVEFS_CO_TRY(co_await disk_->ListDirectory(path + "/containers"));
+  HIVEFS_CO_TRY(co_await CheckContainersAreDistinct(path, {names.begin(), names.end()}));
   if (mount_points_.contains(path)) record_.mount_points[path] = mount_points_[path];
   HIVEFS_CO_TRY(co_await SaveChange(path, DiskState::kActive));
   if (std::ranges::any_of(
@@ -160,6 +162,32 @@ Task<Result<bool>> DataDirectories::AddDirectory(std::string path) {
   options_.data_directories.push_back(path);
   std::move(unlock).Cancel();
   co_return true;
+}
+
+Task<Status> DataDirectories::CheckContainersAreDistinct(std::string path,
+                                                         std::set<std::string> names) const {
+  if (names.empty()) co_return Status();
+  // The record also has the directories that were added, but await a restart.
+  std::set<std::string> other_paths(paths().begin(), paths().end());
+  if (record_.changes) {
+    for (const auto& [other_path, state] : record_.changes->states) {
+      other_paths.insert(other_path);
+      if (state == DiskState::kRemoved) other_paths.erase(other_path);
+    }
+  }
+  other_paths.erase(path);
+  for (const std::string& other_path : other_paths) {
+    const auto other_names = co_await disk_->ListDirectory(other_path + "/containers");
+    if (!other_names.ok()) continue;  // A start reads no container of a failed disk.
+    for (const std::string& name : *other_names) {
+      if (!ParseContainerFileName(name) || !names.contains(name)) continue;
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "{} is a copy of the disk {}: both have the container {}; add an empty "
+                          "directory instead, and drain that disk",
+                          path, other_path, name);
+    }
+  }
+  co_return Status();
 }
 
 Task<Result<bool>> DataDirectories::LockDirectory(std::string path, uint32_t index) {

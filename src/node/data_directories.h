@@ -73,6 +73,8 @@ class DataDirectories {
   // Returns whether the directory has a stamp.
   Task<Result<bool>> LockDirectory(std::string path, uint32_t index);
   Task<Status> CheckUnstampedDirectory(std::string path) const;
+  // `names` are the container files in `path`. A node with one container on two disks cannot start.
+  Task<Status> CheckContainersAreDistinct(std::string path, std::set<std::string> names) const;
   // Returns `status`, unless the node can run without the directory.
   Status TolerateDiskFailure(size_t index, Status status);
 

@@ -207,3 +207,13 @@ def test_full_pool_refuses_writers_commits_journaled_data_and_recovers(start_clu
     cluster.drain(0)
     cluster.assert_consistent()
     assert {seed: hash_file(reader / str(seed)) for seed in digests} == digests
+
+
+def test_info_names_a_holder_that_does_not_answer(start_cluster):
+    cluster = start_cluster(hosts=1)
+    write_file(cluster.get_mount(0) / "file", os.urandom(64 * KIB))
+    cluster.drain(0)
+    assert cluster.query_admin("info", "/file")["unavailable_nodes"] == []
+    cluster.kill("node-2")
+    assert cluster.query_admin("info", "/file")["unavailable_nodes"] == ["node-2"]
+    assert "did not answer: node-2" in cluster.run_admin("info", "/file").stdout

@@ -169,3 +169,17 @@ def test_an_added_disk_attracts_replicas(start_cluster, tmp_path):
     usable_bytes = cluster.get_status()["usable_bytes"]
     run_disk_command(cluster, "add", mount_disk(tmp_path / "second", 256))
     wait_until(lambda: cluster.get_status()["usable_bytes"] > usable_bytes * 1.15, timeout=60)
+
+
+def test_a_copy_of_an_active_disk_is_refused(start_cluster, tmp_path):
+    cluster, first_disk = start_sole_node(start_cluster)
+    disk, copy = mount_disk(tmp_path / "disk", 256), tmp_path / "copy"
+    run_disk_command(cluster, "add", disk)
+    run_disk_command(cluster, "drain", first_disk)
+    commit_file(cluster, 1, 8)
+    run_command("cp", "-a", disk, copy)
+    result = cluster.run_admin("disk", "add", "node-0", copy, check=False)
+    assert result.returncode == 1 and "is a copy of the disk" in result.stderr
+    cluster.down()
+    cluster.up()
+    assert str(copy) not in list_disks(cluster)

@@ -134,3 +134,12 @@ def test_scratch_project_contains_only_scratch_projects(cluster, mounts):
     write_file(mounts[0] / "outer/sub/middle/inner/file", b"kept")
     cluster.run_admin("snapshot", "create", "pool")
     assert (mounts[1] / ".snapshots/pool/outer/sub/middle/inner/file").read_bytes() == b"kept"
+
+
+def test_a_nested_project_and_its_empty_replacement_have_distinct_inode_numbers(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, hosts=1)
+    outer = cluster.get_mount(0) / "outer"
+    cluster.run_admin("project", "create", "outer", "outer")
+    cluster.run_admin("project", "create", "inner", "outer/inner")
+    cluster.run_admin("snapshot", "create", "both", "--project=outer", "--project=inner")
+    assert not (outer / ".snapshots/both/inner").samefile(outer / "inner/.snapshots/both")

@@ -34,6 +34,10 @@ std::optional<ProjectId> FindListProject(const KernelRequest& request) {
 // Python.
 struct stat MakeSnapshotStat(const SnapshotInode& location, const Inode& inode) {
   struct stat attributes = ConvertToStat({{GetInodeNumber(location)}, inode.attributes});
+  // In a project's snapshot, an empty directory that is its own parent replaces a nested project.
+  // That project's snapshot can have the same index, so this one gets the complemented number.
+  if (location.snapshot.project != kRootProject && inode.parent == inode.id)
+    attributes.st_ino ^= (uint64_t{1} << kIndexShift) - 1;
   attributes.st_blksize = 4 * kKiB;
   return attributes;
 }

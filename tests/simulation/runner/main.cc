@@ -17,7 +17,9 @@
 namespace hivefs {
 namespace {
 
-constexpr time_t kCpuSecondsPerSeed = 120;
+// Ends a seed that loops without advancing the simulated time. A sanitized build needs over ten
+// times the CPU time for the same seed.
+constexpr time_t kCpuSecondsPerSeed = __has_feature(address_sanitizer) ? 600 : 120;
 // Seeds that share a process reuse its heap, and so avoid most page faults.
 constexpr uint64_t kMaxBatchSize = 50;
 
