@@ -3,7 +3,8 @@
 
 Run `serve` on each node's machine, and then `send` on all host machines at once. Each sender keeps
 one block in flight to each node. The node forwards the block to the next two nodes, and replies
-once all three have synced it. There is no hashing, encryption, index or consensus.
+once all three have synced it. With `--erasure-code K+M`, it and the next K+M-1 nodes each store a
+Kth of the block. There is no hashing, coding, encryption, index or consensus.
 """
 
 import argparse
@@ -19,7 +20,6 @@ from concurrent.futures import ThreadPoolExecutor
 from multi_machine import sleep_until
 
 BLOCK_SIZE = 1 << 20
-FOLLOWER_COUNT = 2
 FILE_BLOCK_COUNT = 16  # A connection's file is overwritten cyclically, to bound the disk space.
 FROM_HOST, FROM_NODE, ACKNOWLEDGEMENT = b"h", b"n", b"a"
 
@@ -37,16 +37,19 @@ def await_acknowledgement(connection: socket.socket) -> None:
         raise ConnectionError("a node has closed its connection")
 
 
-def store_blocks(connection: socket.socket, followers: Sequence[str], directory: str) -> None:
+def store_blocks(
+    connection: socket.socket, followers: Sequence[str], fragment_size: int, directory: str
+) -> None:
     is_leader = connection.recv(1) == FROM_HOST
     connections = [connect(address, FROM_NODE) for address in followers if is_leader]
-    block = bytearray(BLOCK_SIZE)
+    block = bytearray(BLOCK_SIZE if is_leader else fragment_size)
+    fragment = memoryview(block)[:fragment_size]
     block_count = 0
     with tempfile.TemporaryFile(dir=directory) as file:
-        while connection.recv_into(block, BLOCK_SIZE, socket.MSG_WAITALL) == BLOCK_SIZE:
+        while connection.recv_into(block, len(block), socket.MSG_WAITALL) == len(block):
             for follower in connections:
-                follower.sendall(block)
-            os.pwrite(file.fileno(), block, block_count % FILE_BLOCK_COUNT * BLOCK_SIZE)
+                follower.sendall(fragment)
+            os.pwrite(file.fileno(), fragment, block_count % FILE_BLOCK_COUNT * fragment_size)
             os.fdatasync(file.fileno())
             block_count += 1
             for follower in connections:
@@ -56,11 +59,13 @@ def store_blocks(connection: socket.socket, followers: Sequence[str], directory:
 
 def serve(arguments: argparse.Namespace) -> None:
     nodes, index = arguments.nodes, arguments.index
-    followers = [nodes[(index + 1 + offset) % len(nodes)] for offset in range(FOLLOWER_COUNT)]
+    data_count, parity_count = map(int, arguments.erasure_code.split("+"))
+    offsets = range(1, data_count + parity_count)
+    followers = [nodes[(index + offset) % len(nodes)] for offset in offsets]
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
-            store_blocks(self.request, followers, arguments.directory)
+            store_blocks(self.request, followers, BLOCK_SIZE // data_count, arguments.directory)
 
     socketserver.ThreadingTCPServer.request_queue_size = socket.SOMAXCONN
     address = (arguments.listen_host, int(nodes[index].rpartition(":")[2]))
@@ -91,6 +96,7 @@ def main() -> None:
     server = commands.add_parser("serve")
     server.add_argument("--index", type=int, required=True, help="of this machine in the nodes")
     server.add_argument("--directory", required=True, help="on the node's data disk")
+    server.add_argument("--erasure-code", default="1+2", metavar="K+M", help="1+2 is 3 replicas")
     server.add_argument("--listen-host", default="0.0.0.0")
     server.set_defaults(run_command=serve)
     sender = commands.add_parser("send")

@@ -27,6 +27,7 @@ from local_cluster import (
 
 MIB = 2**20
 FILE_SIZE = 64 * MIB
+LIBRARY_SIZE = 128 * MIB
 BLOCK_SIZE = 4096
 WRITES_PER_FSYNC = 1024
 # Node count and chunk shard count.
@@ -34,6 +35,7 @@ LAYOUTS = {
     "3-nodes": (3, 6),
     "96-shards": (24, 96),
     "768-shards": (24, 768),
+    "mixed": (24, 768),
     "binaries": (3, 6),
     "overwrites": (3, 6),
 }
@@ -81,7 +83,8 @@ class CostMeter:
 
 def run_streams(mounts: list[Path], meter: CostMeter, size: int, *flags: str) -> list[Report]:
     """Returns the costs of writing `size` bytes on each mount, and of reading them on another."""
-    gigabytes = len(mounts) * size / 1e9
+    library_size = LIBRARY_SIZE if any(flag.startswith("--duplicates") for flag in flags) else 0
+    gigabytes = (len(mounts) * size + library_size) / 1e9
     command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", "--keep", f"--size={size}"]
     command += ["--pregenerate", f"--file-size={FILE_SIZE}", *flags, *map(str, mounts)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
@@ -107,6 +110,20 @@ def measure_streams(cluster: LocalCluster, meter: CostMeter, size: int) -> Repor
     mounts = mounts[2:] + mounts[:2]
     duplicate_cost, _ = run_streams(mounts, meter, size, seed, "--shared-directory=duplicates")
     return {"new": new_cost, "cold_reads": read_cost, "duplicates": duplicate_cost}
+
+
+def measure_mixed_streams(cluster: LocalCluster, meter: CostMeter, size: int) -> Report:
+    mounts = cluster.list_mounts()
+    flags = [f"--library-seed={random.getrandbits(63)}", f"--library-size={LIBRARY_SIZE}"]
+    flags.append("--segment-size=4MiB")
+    # This stores the library, so that each later run writes it as duplicates.
+    run_streams(mounts, meter, FILE_SIZE, "--duplicates=30", *flags)
+    return {
+        f"duplicates_{percent}": run_streams(
+            mounts, meter, size, f"--duplicates={percent}", *flags
+        )[0]
+        for percent in (30, 80)
+    }
 
 
 def wait_for_size(path: Path, size: int) -> None:
@@ -168,9 +185,11 @@ def run_row(row: str, arguments: argparse.Namespace) -> Report:
     flags = [f"--nodes={node_count}", f"--chunk-shards={shard_count}", "--hosts=4", "--http"]
     with start_cluster(arguments.directory, *flags, *arguments.cluster_flags) as cluster:
         cluster.wait_until_healthy()
-        measure = {"binaries": measure_binaries, "overwrites": measure_overwrites}.get(
-            row, measure_streams
-        )
+        measure = {
+            "mixed": measure_mixed_streams,
+            "binaries": measure_binaries,
+            "overwrites": measure_overwrites,
+        }.get(row, measure_streams)
         return measure(cluster, CostMeter(cluster, arguments.requests), arguments.mebibytes * MIB)
 
 

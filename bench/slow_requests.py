@@ -50,13 +50,21 @@ def degrade_links(cluster: LocalCluster, *, nodes: list[str], flag: str) -> Iter
     cluster.run_cluster_command("heal", *nodes)
 
 
-def slow_down_processor(cluster: LocalCluster) -> AbstractContextManager[None]:
-    """Lets one node run for a fifth of the time."""
-    pid = cluster.list_pids("node")[1]
+@contextlib.contextmanager
+def slow_down_disks(cluster: LocalCluster, *, nodes: list[str]) -> Iterator[None]:
+    cluster.run_cluster_command("disk-fault", *nodes, "--write-rate=25MiB")
+    yield
+    cluster.run_cluster_command("disk-fault", *nodes)
+
+
+def slow_down_processors(cluster: LocalCluster, *, count: int) -> AbstractContextManager[None]:
+    """Lets `count` nodes run for a fifth of the time."""
+    pids = cluster.list_pids("node")[1 : 1 + count]
 
     def run_cycle() -> None:
         for number, seconds in ((signal.SIGSTOP, 0.04), (signal.SIGCONT, 0.01)):
-            os.kill(pid, number)
+            for pid in pids:
+                os.kill(pid, number)
             time.sleep(seconds)
 
     return repeat_in_background(run_cycle)
@@ -80,7 +88,10 @@ FAULTS: dict[str, Callable[[LocalCluster], AbstractContextManager[None]]] = {
     "delay": partial(degrade_links, nodes=["node-1"], flag="--delay-ms=40"),
     "slow-link": partial(degrade_links, nodes=["node-1"], flag="--rate=25MiB"),
     "two-slow-links": partial(degrade_links, nodes=["node-1", "node-2"], flag="--rate=25MiB"),
-    "slow-processor": slow_down_processor,
+    "slow-disk": partial(slow_down_disks, nodes=["node-1"]),
+    "two-slow-disks": partial(slow_down_disks, nodes=["node-1", "node-2"]),
+    "slow-processor": partial(slow_down_processors, count=1),
+    "two-slow-processors": partial(slow_down_processors, count=2),
     "restarts": partial(restart_node, command="stop"),
     "crashes": partial(restart_node, command="kill"),
     "flood": flood_with_small_files,

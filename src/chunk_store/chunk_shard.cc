@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/overloaded.h"
+#include "chunk_store/node_tick.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
@@ -258,15 +259,19 @@ Task<> ChunkShard::ReleaseStagedCopies() {
 
 Task<> ChunkShard::RunRepairLoop() {
   CopyTable& copies = context_.copies;
-  while (true) {
-    co_await SleepFor(kRepairDelay);
+  for (bool has_new_work = true;;) {
+    if (has_new_work) co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
     co_await ReleaseStagedCopies();
     if (context_.is_coded) coded_.StartLeaderLoop();
     std::ignore = co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
-    if (!co_await AwaitFor(kRepairInterval, std::move(new_work))) co_await repairer_.FlushRepairs();
+    // The idle shards of a node share one wakeup.
+    TimePoint deadline = GetNextNodeTick(context_.node.options.node, kRepairInterval);
+    if (deadline < GetTime() + (kRepairInterval / 2)) deadline += kRepairInterval;
+    has_new_work = (co_await AwaitUntil(deadline, std::move(new_work))).has_value();
+    if (!has_new_work) co_await repairer_.FlushRepairs();
   }
 }
 

@@ -5,6 +5,7 @@
 #include "chunk_store/chunk_shard.h"
 #include "chunk_store/compactor.h"
 #include "chunk_store/container_recovery.h"
+#include "chunk_store/node_read_service.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
@@ -117,6 +118,10 @@ class ChunkStoreImpl final : public ChunkStore {
 
   void SetUploadProbeRound(uint64_t round) override { node_.upload_credits.SetProbeRound(round); }
 
+  std::vector<NodeId> ListDelayingMembers() const override {
+    return node_.member_delays.ListDelayingMembers(GetTime());
+  }
+
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
@@ -149,6 +154,8 @@ class ChunkStoreImpl final : public ChunkStore {
         [this](const Identity& /*caller*/, GetChunkSpaceRequest) -> Task<Result<ChunkSpace>> {
           co_return MeasureSpace();
         }));
+    handlers_.push_back(endpoint.Serve<ReadNodeChunksRequest>(
+        ShardId{}, std::bind_front(ReadNodeChunks, std::ref(node_), std::ref(registry_))));
     handlers_.push_back(endpoint.Serve<ExpediteReplayRequest>(
         ShardId{},
         [this](const Identity& caller, ExpediteReplayRequest) -> Task<Result<EmptyReply>> {

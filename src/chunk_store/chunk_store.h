@@ -62,6 +62,8 @@ class ChunkStore {
 
   // See SyncNodeRequest::upload_probe_round.
   virtual void SetUploadProbeRound(uint64_t round) = 0;
+  // See MemberDelays.
+  virtual std::vector<NodeId> ListDelayingMembers() const = 0;
   virtual Task<ChunkNodeStatistics> GetStatistics() = 0;
 };
 

@@ -138,7 +138,8 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
 
 Task<Result<ConfirmCopiesReply>> ChunkShardContext::CallHolder(NodeInfo holder,
                                                                ConfirmCopiesRequest request) {
-  replica.AnnounceCommits();  // The holder waits until it has applied `request.applied_index`.
+  // The holder waits until it has applied `request.applied_index`.
+  replica.AnnounceCommits(holder.id);
   ConfirmCopiesReply reply =
       HIVEFS_CO_TRY(co_await node.router.GetEndpoint().Call(holder.address, id, request));
   HIVEFS_CO_TRY(CheckAnsweringNode(holder, reply.node));
@@ -150,6 +151,7 @@ Task<Status> ChunkShardContext::ProposeCommand(ChunkCommand command, BufferList 
 }
 
 void ChunkShardContext::RefreshPlacement() {
+  if (info_ != nullptr && node.router.IsCurrentMap(map_.get())) return;
   std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
   if (map != map_ && map->FindShard(id) == nullptr) map = map_;
   if (map == map_ && info_ != nullptr) return;

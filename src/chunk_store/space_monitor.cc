@@ -52,8 +52,10 @@ bool ExceedsReserve(const ShardMap& map, NodeId node, const NodeStatus& status) 
 Task<SpaceLevel> SpaceMonitor::CheckSpace(ShardId shard, uint64_t upload_bytes) {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   SpaceLevel level = SpaceLevel::kAvailable;
+  const ShardInfo* info = map->FindShard(shard);
   // A shard that has just been split has the nodes of its children.
-  for (const NodeId node : FindOverlappingShards(*map, shard).front().nodes) {
+  if (info == nullptr) info = &FindOverlappingShards(*map, shard).front();
+  for (const NodeId node : info->nodes) {
     NodeStatus status = statuses_.ChargeBytes(node, upload_bytes);
     if (NeedsReport(*map, status)) {
       status = co_await WaitForReport(node, status, upload_bytes > 0);

@@ -129,7 +129,7 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
 Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
                                                   const std::vector<ChunkHash>& hashes,
                                                   std::vector<OfferAnswer>& answers) {
-  if (shard_.is_coded || holders_.CountCompletePeers() > 0) co_return Status();
+  if (shard_.is_coded || holders_.CountCompletePeers(1) > 0) co_return Status();
   std::vector<ChunkHash> stored;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (answers[index] == OfferAnswer::kStored) stored.push_back(hashes[index]);
@@ -166,7 +166,7 @@ Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& has
   } else if (!shard_.is_coded && shard_.copies.IsSparse() && !shard_.IsHolder()) {
     const std::vector<bool> is_confirmed =
         co_await shard_.ConfirmHolderCopies(std::move(absent), /*needs_all_holders=*/false,
-                                            /*verifies_copies=*/holders_.CountCompletePeers() < 2);
+                                            /*verifies_copies=*/holders_.CountCompletePeers(2) < 2);
     for (size_t index = 0; index < is_confirmed.size(); ++index) {
       if (is_confirmed[index]) answers[absent_indexes[index]] = OfferAnswer::kStored;
     }

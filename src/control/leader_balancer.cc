@@ -49,7 +49,8 @@ size_t CountChunkLeaderships(const NodeReport& report) {
 
 }  // namespace
 
-std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeReports& reports) {
+std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeReports& reports,
+                                               const std::set<NodeId>& suspected_nodes) {
   std::vector<LeaderMove> moves;
   std::map<NodeId, uint64_t> moved_counts;
   for (const ShardInfo* shard : map.ListShards()) {
@@ -62,7 +63,7 @@ std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeRe
     const size_t unwritable_count = std::ranges::count_if(
         leader.voters, [&](NodeId node) { return IsUnwritable(reports, node); });
     if (2 * unwritable_count >= leader.voters.size()) continue;
-    std::vector<std::tuple<bool, uint64_t, NodeId>> costs;
+    std::vector<std::tuple<bool, bool, uint64_t, NodeId>> costs;
     for (const NodeId node : leader.voters) {
       const auto report = reports.find(node);
       if (report == reports.end() || map.HasNodeFlag(node, &NodeInfo::is_slow) ||
@@ -70,7 +71,8 @@ std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeRe
         continue;
       }
       const bool is_index_only = std::ranges::count(GetIndexOnlyVoters(map, shard->id), node) != 0;
-      costs.emplace_back(is_index_only || LacksChunks(report->second, shard->id),
+      costs.emplace_back(suspected_nodes.contains(node),
+                         is_index_only || LacksChunks(report->second, shard->id),
                          report->second.CountLeaderships() + moved_counts[node], node);
     }
     if (costs.empty()) continue;
@@ -82,14 +84,15 @@ std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeRe
 }
 
 std::vector<LeaderMove> LeaderBalancer::PlanRound(const ShardMap& map, const NodeReports& reports,
-                                                  TimePoint now) {
-  std::vector<LeaderMove> moves = PlanMovesFromSlowNodes(map, reports);
+                                                  TimePoint now,
+                                                  const std::set<NodeId>& suspected_nodes) {
+  std::vector<LeaderMove> moves = PlanMovesFromSlowNodes(map, reports, suspected_nodes);
   if (map.chunk_shards.size() >= kMinShardsPerNode * map.nodes.size())
     UpdateLoads(map, reports, now);
   for (const auto& [node, load] : loads_) {
     if (load.must_shed) ShedLeaderships(map, reports, node, now, moves);
   }
-  ReturnLeaderships(map, reports, now, moves);
+  ReturnLeaderships(map, reports, now, suspected_nodes, moves);
   return moves;
 }
 
@@ -166,7 +169,8 @@ void LeaderBalancer::ShedLeaderships(const ShardMap& map, const NodeReports& rep
 }
 
 void LeaderBalancer::ReturnLeaderships(const ShardMap& map, const NodeReports& reports,
-                                       TimePoint now, std::vector<LeaderMove>& moves) {
+                                       TimePoint now, const std::set<NodeId>& suspected_nodes,
+                                       std::vector<LeaderMove>& moves) {
   const std::set<ShardId> previous_shards = std::exchange(transferable_shards_, {});
   std::set<NodeId> chunk_targets;
   for (const ShardInfo* shard : map.ListShards()) {
@@ -174,7 +178,8 @@ void LeaderBalancer::ReturnLeaderships(const ShardMap& map, const NodeReports& r
     const NodeId target = shard->nodes.front();
     const auto preferred = reports.find(target);
     if (leader_report == nullptr || preferred == reports.end() || !shard->leaving_nodes.empty() ||
-        map.HasNodeFlag(target, &NodeInfo::is_slow) || LacksChunks(preferred->second, shard->id)) {
+        map.HasNodeFlag(target, &NodeInfo::is_slow) || suspected_nodes.contains(target) ||
+        LacksChunks(preferred->second, shard->id)) {
       continue;
     }
     // A recovering node cannot reach some voter, so it might lose the election in every round.

@@ -17,8 +17,9 @@ struct LeaderMove {
 // back to their preferred nodes (docs/development/control-plane.md). Performs no I/O.
 class LeaderBalancer {
  public:
-  // Call it once for each round of `reports`.
-  std::vector<LeaderMove> PlanRound(const ShardMap& map, const NodeReports& reports, TimePoint now);
+  // Call it once for each round of `reports`. No leadership returns to `suspected_nodes`.
+  std::vector<LeaderMove> PlanRound(const ShardMap& map, const NodeReports& reports, TimePoint now,
+                                    const std::set<NodeId>& suspected_nodes = {});
 
  private:
   struct NodeLoad {
@@ -32,7 +33,7 @@ class LeaderBalancer {
   void ShedLeaderships(const ShardMap& map, const NodeReports& reports, NodeId node, TimePoint now,
                        std::vector<LeaderMove>& moves);
   void ReturnLeaderships(const ShardMap& map, const NodeReports& reports, TimePoint now,
-                         std::vector<LeaderMove>& moves);
+                         const std::set<NodeId>& suspected_nodes, std::vector<LeaderMove>& moves);
   bool HasSpareCapacity(NodeId node, TimePoint now) const;
 
   std::map<NodeId, NodeLoad> loads_;
@@ -41,6 +42,8 @@ class LeaderBalancer {
   std::set<ShardId> transferable_shards_;
 };
 
-std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeReports& reports);
+// `suspected_nodes` get a leadership only if no other voter can take it.
+std::vector<LeaderMove> PlanMovesFromSlowNodes(const ShardMap& map, const NodeReports& reports,
+                                               const std::set<NodeId>& suspected_nodes);
 
 }  // namespace hivefs

@@ -134,15 +134,6 @@ bool HasEstimatedStatistics(const NodeReports& reports) {
   });
 }
 
-std::set<NodeId> ListDelayingMembers(const NodeReports& reports) {
-  std::set<NodeId> nodes;
-  for (const auto& [node, report] : reports) {
-    if (const auto& members = report.chunks.delaying_members)
-      nodes.insert(members->begin(), members->end());
-  }
-  return nodes;
-}
-
 SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
   SpaceBudget space;
   for (const auto& [node, report] : reports) space.AddNode(node, report.chunks);

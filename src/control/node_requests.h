@@ -141,8 +141,6 @@ struct QueryHostsRequest {
 uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports);
 // True while a replica has not been counted since its split.
 bool HasEstimatedStatistics(const NodeReports& reports);
-// The union of ChunkNodeStatistics::delaying_members.
-std::set<NodeId> ListDelayingMembers(const NodeReports& reports);
 SpaceBudget CreateSpaceBudget(const NodeReports& reports);
 // No node counts as dead, no move as blocked, and no shard as too large.
 PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports& reports);

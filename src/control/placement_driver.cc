@@ -205,7 +205,6 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   stop_marks_.BeginPoll();
   reports_ = co_await PollNodes();
-  slow_nodes_.ReportDelayingMembers(ListDelayingMembers(reports_));
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   const size_t chunk_shard_count = router_.GetShardMap()->chunk_shards.size();
   HIVEFS_CO_TRY(co_await AdoptReportedSplits());
@@ -219,7 +218,8 @@ Task<Status> PlacementDriver::RunRound() {
   const auto updated_map = router_.GetShardMap();
   // Hosts that have the map wait until a majority of the split shard's nodes has it too.
   if (updated_map->chunk_shards.size() != chunk_shard_count) SendMapToNodes(*updated_map);
-  MoveLeaders(*updated_map, leaders_.PlanRound(*updated_map, reports_, GetTime()));
+  MoveLeaders(*updated_map, leaders_.PlanRound(*updated_map, reports_, GetTime(),
+                                               slow_nodes_.ListSuspectedNodes()));
   co_return Status();
 }
 
@@ -348,7 +348,7 @@ Task<> PlacementDriver::PublishSlowMarks() {
   });
   if (!map.ok()) co_return;
   SendMapToNodes(*map);
-  MoveLeaders(*map, PlanMovesFromSlowNodes(*map, reports_));
+  MoveLeaders(*map, PlanMovesFromSlowNodes(*map, reports_, slow_nodes_.ListSuspectedNodes()));
 }
 
 SyncNodeRequest PlacementDriver::MakeSyncRequest(uint64_t map_version) const {

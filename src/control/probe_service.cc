@@ -37,8 +37,12 @@ Task<Status> WriteProbeFile(Disk& disk, std::string directory, Buffer bytes) {
 }  // namespace
 
 ProbeService::ProbeService(Environment& environment, ShardRouter& router,
-                           std::function<std::vector<std::string>()> list_directories)
-    : environment_(environment), router_(router), list_directories_(std::move(list_directories)) {
+                           std::function<std::vector<std::string>()> list_directories,
+                           std::function<std::vector<NodeId>()> list_delaying_nodes)
+    : environment_(environment),
+      router_(router),
+      list_directories_(std::move(list_directories)),
+      list_delaying_nodes_(std::move(list_delaying_nodes)) {
   RpcEndpoint& endpoint = router.GetEndpoint();
   registrations_.push_back(
       endpoint.Serve<ProbeRequest>(ShardId{}, std::bind_front(&ProbeService::HandleProbe, this)));
@@ -82,6 +86,7 @@ Task<Result<ProbePeersReply>> ProbeService::HandleProbePeers(const Identity& /*c
   }
   co_await AwaitAll(std::move(probes));
   reply.stall_us = std::exchange(longest_stall_, {}) / 1us;
+  if (auto nodes = list_delaying_nodes_(); !nodes.empty()) reply.delaying_nodes = std::move(nodes);
   co_return reply;
 }
 

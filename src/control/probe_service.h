@@ -30,6 +30,8 @@ struct ProbePeersReply {
   // At most kProbeTimeout. A target whose probe failed is absent.
   std::map<NodeId, uint64_t> latencies_us;
   uint64_t stall_us = 0;  // The longest delay of this node's own timer since the previous request.
+  // The nodes for which this node's uploads wait: see RaftPeerDelays and MemberDelays.
+  Extension<std::vector<NodeId>> delaying_nodes;
 };
 
 // Sends one ProbeRequest to each of `targets`, concurrently.
@@ -46,7 +48,8 @@ class ProbeService {
  public:
   // `list_directories` returns one directory for each disk.
   ProbeService(Environment& environment, ShardRouter& router,
-               std::function<std::vector<std::string>()> list_directories);
+               std::function<std::vector<std::string>()> list_directories,
+               std::function<std::vector<NodeId>()> list_delaying_nodes);
 
  private:
   Task<Result<Buffer>> HandleProbe(const Identity& caller, ProbeRequest request);
@@ -58,6 +61,7 @@ class ProbeService {
   Environment& environment_;
   ShardRouter& router_;
   const std::function<std::vector<std::string>()> list_directories_;
+  const std::function<std::vector<NodeId>()> list_delaying_nodes_;
   std::set<NodeId> probed_nodes_;  // Each has one probe in flight, which may have timed out.
   Notifier probe_ended_;
   Duration longest_stall_{};

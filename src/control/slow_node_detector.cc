@@ -24,6 +24,11 @@ constexpr int kMinDelayScore = 6;
 constexpr int kMaxDelayScore = 8;
 constexpr int kDelayScorePenalty = 2;  // For a round without the delay; one with it adds 1.
 constexpr Duration kMinStallDuration = 300ms;
+// A delaying node blocks uploads after consecutive probes that each take kMinLastingDelay and this
+// multiple of the usual latency. One stall cannot delay two of them.
+constexpr int kBlockingNodeFactor = 10;
+constexpr int kMinBlockingProbeCount = 2;
+constexpr Duration kMinBlockingLatencySum = 200ms;
 // A marked node has less load than the others, so a smaller factor keeps its mark.
 constexpr int kMarkedNodeFactor = 2;
 // A node that has passed the larger probes gets none for this long.
@@ -41,6 +46,11 @@ std::pair<NodeId, Duration> FindMedian(const std::map<NodeId, Duration>& duratio
   std::vector<std::pair<NodeId, Duration>> sorted(durations.begin(), durations.end());
   std::ranges::sort(sorted, {}, &std::pair<NodeId, Duration>::second);
   return sorted[(sorted.size() - 1) / 2];
+}
+
+Duration GetMinOutlierStall(const std::map<NodeId, Duration>& stalls) {
+  if (stalls.empty()) return Duration::max();
+  return std::max(kMinLastingDelay, kSlowNodeFactor * FindMedian(stalls).second);
 }
 
 // After kProberTimeout, calls fail with kTimeout once most have ended. If most are late, the link
@@ -72,11 +82,6 @@ SlowNodeDetector::SlowNodeDetector(ShardRouter& router, std::function<void()> on
   tasks_.Spawn(RunRounds());
 }
 
-void SlowNodeDetector::ReportDelayingMembers(std::set<NodeId> nodes) {
-  std::erase_if(delaying_members_, [this](NodeId node) { return !IsSlow(node); });
-  delaying_members_.merge(nodes);
-}
-
 Task<> SlowNodeDetector::RunRounds() {
   for (TimePoint start_time = GetTime();;) {
     co_await SleepUntil(start_time + kRoundInterval);
@@ -97,6 +102,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   // With two probers, a high latency may be that of the other one.
   const bool has_independent_probers =
       std::ranges::count_if(nodes, [this](NodeId node) { return CanSendProbes(node); }) > 2;
+  const std::set<NodeId> previous_delaying_nodes = delaying_nodes_;
+  std::erase_if(delaying_nodes_, [this](NodeId node) { return !IsSlow(node); });
   const NodeDurations latencies = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
   if (latencies.empty()) co_return verdicts;
   const Duration median_latency = FindMedian(latencies).second;
@@ -106,11 +113,10 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   const Duration min_renewal_latency =
       std::max(kMinSlowLatency / kMarkedNodeFactor, kMarkedNodeFactor * median_latency);
   // A node that often lacks a processor answers some probes at once, but its timer is late.
-  const Duration min_outlier_stall =
-      timer_stalls_.empty()
-          ? Duration::max()
-          : std::max(kMinLastingDelay, kSlowNodeFactor * FindMedian(timer_stalls_).second);
+  const Duration min_outlier_stall = GetMinOutlierStall(timer_stalls_);
   std::set<NodeId> suspects;
+  std::set<NodeId> strong_suspects = marks_.ListLastSlowNodes();
+  delayed_nodes_.clear();
   for (const auto& [node, latency] : latencies) {
     const bool is_outlier = latency >= min_outlier_latency;
     verdicts[node].has_stalled =
@@ -118,28 +124,38 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     verdicts[node].is_stall_shared =
         latency < 2 * median_latency && timer_stalls_[node] < kMinStallDuration;
     verdicts[node].has_usual_latency = !is_outlier;
+    // With several slow nodes, the pool's queue moves between them. A node that has none at the
+    // moment passes the small probes, and only the largest shows its bandwidth.
+    const bool is_delaying = delaying_nodes_.contains(node);
+    if (is_delaying && !previous_delaying_nodes.contains(node))
+      next_confirmation_times_.erase(node);
+    const bool is_delayed = is_outlier && latency >= kMinLastingDelay;
+    if (is_delayed) delayed_nodes_.insert(node);
+    if (is_delaying || is_delayed || IsSlow(node)) strong_suspects.insert(node);
     const bool is_suspect = IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod)
-                                         : is_outlier || delaying_members_.contains(node);
+                                         : is_outlier || is_delaying;
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
     verdicts[node].fails_routine_probe = is_outlier && latency >= kMinSlowLatency;
     // The stall that delays a probe can also delay the reply that reports it beyond this round.
     const Duration own_stall = std::max(timer_stalls_[node], previous_timer_stalls_[node]);
     verdicts[node].exceeds_own_stall =
         is_outlier && latency >= std::max(kMinStallDuration, own_stall * 3 / 2);
-    const bool has_lasting_delay = RecordDelay(node, (is_outlier && latency >= kMinLastingDelay) ||
-                                                         timer_stalls_[node] >= min_outlier_stall);
-    if (renews_mark || has_lasting_delay || verdicts[node].fails_routine_probe) {
+    const bool has_lasting_delay =
+        RecordDelay(node, is_delayed || timer_stalls_[node] >= min_outlier_stall);
+    verdicts[node].blocks_uploads = RecordProbe(node, latency, median_latency);
+    if (renews_mark || has_lasting_delay || verdicts[node].fails_routine_probe ||
+        verdicts[node].blocks_uploads) {
       verdicts[node].is_slow = true;
+      // A second probe gives the early mark a round sooner.
+      if (is_delaying && !IsSlow(node) && !verdicts[node].blocks_uploads &&
+          latency < kMinBlockingLatencySum) {
+        suspects.insert(node);
+      }
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
       suspects.insert(node);
     }
   }
-  NodeDurations references = latencies;
-  std::erase_if(references, [&](const auto& node) { return suspects.contains(node.first); });
-  if (!references.empty()) {
-    for (const NodeId node : co_await ConfirmSuspects(map, suspects, FindMedian(references).first))
-      verdicts[node].is_slow = true;
-  }
+  co_await ConfirmSuspects(map, std::move(suspects), strong_suspects, latencies, verdicts);
   for (const auto& [node, duration] : timer_stalls_)
     verdicts[node].has_stalled |= duration >= kMinStallDuration;
   previous_timer_stalls_ = std::exchange(timer_stalls_, {});
@@ -152,11 +168,23 @@ bool SlowNodeDetector::RecordDelay(NodeId node, bool is_delayed) {
   return score >= kMinDelayScore;
 }
 
+bool SlowNodeDetector::RecordProbe(NodeId node, Duration latency, Duration usual_latency) {
+  ProbeStreak& streak = streaks_[node];
+  streak = latency >= std::max(kMinLastingDelay, kBlockingNodeFactor * usual_latency)
+               ? ProbeStreak{streak.probe_count + 1, streak.latency_sum + latency}
+               : ProbeStreak();
+  return delaying_nodes_.contains(node) && streak.probe_count >= kMinBlockingProbeCount &&
+         streak.latency_sum >= kMinBlockingLatencySum;
+}
+
 // The size grows in steps, so that a very slow node never receives the largest.
-Task<std::set<NodeId>> SlowNodeDetector::ConfirmSuspects(const ShardMap& map,
-                                                         std::set<NodeId> suspects,
-                                                         NodeId reference) {
-  std::set<NodeId> slow_nodes;
+Task<> SlowNodeDetector::ConfirmSuspects(const ShardMap& map, std::set<NodeId> suspects,
+                                         std::set<NodeId> strong_suspects,
+                                         NodeDurations routine_latencies,
+                                         std::map<NodeId, ProbeVerdict>& verdicts) {
+  std::erase_if(routine_latencies, [&](const auto& node) { return suspects.contains(node.first); });
+  if (routine_latencies.empty()) co_return;
+  const NodeId reference = FindMedian(routine_latencies).first;
   for (uint32_t size = kRoutineProbeBytes * kProbeGrowthFactor; !suspects.empty();
        size *= kProbeGrowthFactor) {
     std::set<NodeId> targets = std::exchange(suspects, {});
@@ -166,20 +194,27 @@ Task<std::set<NodeId>> SlowNodeDetector::ConfirmSuspects(const ShardMap& map,
     if (!reference_latency) break;
     for (const auto& [node, latency] : latencies) {
       const int factor = IsSlow(node) ? kMarkedNodeFactor : kSlowNodeFactor;
-      // Each batch waits for all members, so a smaller delay already limits the pool's rate.
-      const bool is_delaying = delaying_members_.contains(node);
-      const Duration min_latency = is_delaying ? kMinLastingDelay : kMinSlowLatency;
-      if (latency >= std::max(min_latency, factor * reference_latency.mapped())) {
-        slow_nodes.insert(node);
-      } else if (latency < kMinSlowLatency && size < kMaxProbeBytes &&
-                 (IsSlow(node) || is_delaying || latency >= ScaleMinSlowLatency(size))) {
+      // Each coded batch waits for all members, so a smaller delay already limits the pool's rate.
+      // A marked node has no queue, so a smaller delay shows that it would get one again.
+      const bool is_delaying = delaying_nodes_.contains(node);
+      const Duration min_latency =
+          is_delaying && (map.erasure_code || IsSlow(node)) ? kMinLastingDelay : kMinSlowLatency;
+      // A probe of that duration has shown the bandwidth, and a larger one would only add load.
+      const bool matches_reference = !IsSlow(node) && latency >= kMinLastingDelay &&
+                                     latency < kMarkedNodeFactor * reference_latency.mapped();
+      verdicts[node].blocks_uploads = RecordProbe(node, latency, reference_latency.mapped());
+      if (verdicts[node].blocks_uploads ||
+          latency >= std::max(min_latency, factor * reference_latency.mapped())) {
+        verdicts[node].is_slow = true;
+      } else if (latency < kMinSlowLatency && size < kMaxProbeBytes && !matches_reference &&
+                 (strong_suspects.contains(node) || is_delaying ||
+                  latency >= ScaleMinSlowLatency(size))) {
         suspects.insert(node);
       } else {
         next_confirmation_times_[node] = GetTime() + kConfirmationInterval;
       }
     }
   }
-  co_return slow_nodes;
 }
 
 // Without a recovered node, the only prober of a healthy one could be the next slow one.
@@ -191,6 +226,13 @@ bool SlowNodeDetector::CanSendProbes(NodeId node) const {
 Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMap& map,
                                                                    const std::set<NodeId>& targets,
                                                                    uint32_t byte_count) {
+  // A delayed prober would prolong the round. In a small pool, the targets need it to get equally
+  // many probes.
+  const auto is_prompt = [this](const NodeInfo& node) {
+    return CanSendProbes(node.id) && !delayed_nodes_.contains(node.id);
+  };
+  const bool skips_delayed_probers =
+      std::cmp_greater(std::ranges::count_if(map.nodes, is_prompt), kProberCount);
   // The probers of a node follow it in the map, so the number of connections stays linear.
   std::map<NodeId, std::vector<NodeId>> targets_by_prober;
   for (size_t index = 0; index < map.nodes.size(); ++index) {
@@ -200,7 +242,8 @@ Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMa
     for (size_t offset = 1, count = 0; offset < map.nodes.size() && count < kProberCount;
          ++offset) {
       const NodeId prober = map.nodes[(index + offset) % map.nodes.size()].id;
-      if (!CanSendProbes(prober)) continue;
+      if (!CanSendProbes(prober) || (skips_delayed_probers && delayed_nodes_.contains(prober)))
+        continue;
       targets_by_prober[prober].push_back(target);
       ++count;
     }
@@ -220,6 +263,8 @@ Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMa
       continue;
     }
     silent_nodes_.erase(prober);
+    if (const auto& nodes = reply->delaying_nodes)
+      delaying_nodes_.insert(nodes->begin(), nodes->end());
     timer_stalls_[prober] = std::max<Duration>(timer_stalls_[prober], reply->stall_us * 1us);
     for (const auto& [target, latency_us] : reply->latencies_us) {
       spdlog::trace("probe of {} bytes from node {} to node {}: {} us", byte_count, prober, target,

@@ -23,6 +23,11 @@ constexpr Duration kMinMarkDuration = 30s;
 constexpr Duration kMaxMarkDuration = 8min;
 // A node that is slow this soon after its mark is slow only under load, so its next mark is longer.
 constexpr Duration kRecurrenceWindow = 15s;
+// The whole pool waits for a node that blocks uploads, so one round suffices for a short mark. It
+// outlasts kMinSlowDuration, so that the mark of a node that stays slow has no gap.
+constexpr Duration kEarlyMarkDuration = 3s;
+// Every mark moves all leaderships of its node twice.
+constexpr Duration kMinEarlyMarkInterval = 1min;
 
 }  // namespace
 
@@ -73,6 +78,9 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
     if (is_persistently_slow || stalls_repeatedly) {
       has_new_mark |=
           MarkNode(node, end_time, is_persistently_slow, verdicts.at(id).fails_routine_probe);
+    } else if (verdicts.at(id).blocks_uploads &&
+               !HaveMostStalled(node.slow_start_time - kStallLookback)) {
+      has_new_mark |= MarkNodeEarly(node, end_time);
     }
   }
   return has_new_mark;
@@ -91,6 +99,27 @@ bool SlowNodeMarks::IsMarked(NodeId node, TimePoint time) const {
   return history != nodes_.end() && time < history->second.mark_end_time;
 }
 
+std::set<NodeId> SlowNodeMarks::ListLastSlowNodes() const {
+  std::set<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (node.slow_round_count > 0) ids.insert(id);
+  }
+  return ids;
+}
+
+bool SlowNodeMarks::IsMarkLimitReached(TimePoint now) const {
+  const size_t marked_count =
+      std::ranges::count_if(nodes_, [&](const auto& node) { return IsMarked(node.first, now); });
+  return marked_count >= nodes_.size() / kNodesPerMark;
+}
+
+bool SlowNodeMarks::MarkNodeEarly(NodeHistory& node, TimePoint now) {
+  if (now < node.mark_end_time + kMinEarlyMarkInterval || IsMarkLimitReached(now)) return false;
+  node.mark_duration = kEarlyMarkDuration;
+  node.mark_end_time = now + kEarlyMarkDuration;
+  return true;
+}
+
 bool SlowNodeMarks::HasRecovered(NodeId node) const {
   const auto history = nodes_.find(node);
   return history != nodes_.end() && history->second.recovery_time != TimePoint::max();
@@ -100,12 +129,10 @@ bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persisten
                              bool fails_routine_probe) {
   const bool is_new = now >= node.mark_end_time;
   if (is_new) {
-    const size_t marked_count = std::ranges::count_if(
-        nodes_, [&](const auto& other) { return IsMarked(other.first, now); });
     // A node with a longer mark may be slow only under load, and two such nodes would keep
     // exchanging it.
     const Duration max_mark_duration = fails_routine_probe ? kMaxMarkDuration : kMinMarkDuration;
-    if (marked_count >= nodes_.size() / kNodesPerMark &&
+    if (IsMarkLimitReached(now) &&
         !(is_persistently_slow &&
           UnmarkRecoveredNode(now - kMinSlowDuration, max_mark_duration, now))) {
       return false;
@@ -114,6 +141,7 @@ bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persisten
                              ? std::min(2 * node.mark_duration, kMaxMarkDuration)
                              : kMinMarkDuration;
   }
+  node.mark_duration = std::max(node.mark_duration, kMinMarkDuration);  // After an early mark.
   node.mark_end_time = now + node.mark_duration;
   return is_new;
 }

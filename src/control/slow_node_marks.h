@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "protocol/shard_map.h"
@@ -20,6 +21,8 @@ struct ProbeVerdict {
   bool has_usual_latency = false;    // It has answered the routine probe, and was no outlier.
   bool fails_routine_probe = false;  // It is so slow that no larger probe was needed.
   bool exceeds_own_stall = false;    // That probe took much longer than the node has stalled.
+  bool blocks_uploads =
+      false;  // Leaders wait for it, and several probes in a row were far too slow.
 };
 
 // Decides from the rounds of probes which nodes are marked as slow
@@ -33,6 +36,8 @@ class SlowNodeMarks {
   bool RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts, TimePoint start_time,
                    TimePoint end_time);
   bool IsMarked(NodeId node, TimePoint time) const;
+  // The nodes that were slow in the last round.
+  std::set<NodeId> ListLastSlowNodes() const;
   // True if `node` had the usual latency in the last round, and was neither slow nor stalled.
   bool HasRecovered(NodeId node) const;
 
@@ -52,6 +57,9 @@ class SlowNodeMarks {
   // Returns true if the mark is new.
   bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow,
                 bool fails_routine_probe);
+  // Returns true if it has started a short mark, which only further evidence extends.
+  bool MarkNodeEarly(NodeHistory& node, TimePoint now);
+  bool IsMarkLimitReached(TimePoint now) const;
   // True if over two thirds of the nodes have stalled repeatedly since `start_time`.
   bool HaveMostStalled(TimePoint start_time) const;
   // Ends the mark of one node that had recovered by `max_recovery_time`. Returns false if none had.

@@ -145,6 +145,7 @@ void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
   if (IsRefusedAsOutsideCaller(message)) return RefuseOutsideCaller(message);
   if (HasWaitingCaller(message.opcode)) {
     device_.RecordRequest(message.request_id, message.thread_id, message.bytes.size());
+    if (message.opcode == FUSE_FLUSH) device_.RecordFlush();
   }
   if (!SnapshotNodeTable::IsSnapshotNode(message.node))
     names_.RecordRequest({message.opcode, message.thread_id, message.node});

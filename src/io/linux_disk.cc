@@ -13,6 +13,7 @@
 #include "base/mutex.h"
 #include "io/block_alignment.h"
 #include "io/io_ring.h"
+#include "io/linux_event_loop.h"
 #include "io/queue_depth_limiter.h"
 
 namespace hivefs {
@@ -142,7 +143,13 @@ class LinuxFile final : public File {
       after_sync();
       return {};
     };
-    co_return co_await threads_.Submit(std::move(job));
+    const Promise<Status> promise;
+    threads_.Post([promise, job = std::move(job), &loop = LinuxEventLoop::GetCurrent()]() mutable {
+      // The captures, such as a locked file, are released before the caller resumes.
+      Status status = decltype(job)(std::move(job))();
+      loop.PostBeforeSleep([promise, status = std::move(status)] { promise.SetValue(status); });
+    });
+    co_return co_await promise.GetFuture();
   }
 
   Future<Status> Truncate(uint64_t size) override {

@@ -11,6 +11,11 @@ namespace {
 
 // How long callbacks may post further callbacks before descriptors and timers are served.
 constexpr Duration kCallbackTimeSlice = 100us;
+// A wakeup that takes this long has waited for a scheduler tick. Further ones probably would too.
+constexpr Duration kContendedWakeupLatency = 1ms;
+constexpr Duration kContentionDuration = 100ms;
+// The competing process runs meanwhile, which makes the loop eligible to preempt it.
+constexpr Duration kContendedWakeupDelay = 120us;
 
 std::mt19937_64 CreateSeededGenerator() {
   std::random_device device("/dev/urandom");
@@ -69,12 +74,34 @@ void LinuxEventLoop::Post(Callback callback) {
     callbacks_.push_back(std::move(callback));
     return;
   }
-  {
-    const MutexLock lock(remote_mutex_);
-    remote_callbacks_.push_back(std::move(callback));
-    has_remote_callbacks_ = true;
-  }
+  AddRemoteCallback(std::move(callback));
   if (is_sleeping_ && is_sleeping_.exchange(false)) wakeup_handler_();
+}
+
+void LinuxEventLoop::PostBeforeSleep(Callback callback) {
+  const TimePoint post_time = GetTime();
+  Callback measured = [this, post_time, callback = std::move(callback)]() mutable {
+    RecordWakeupLatency(GetTime() - post_time);
+    callback();
+  };
+  if (post_time >= contention_end_.load() || is_stopped_) return Post(std::move(measured));
+  AddRemoteCallback(std::move(measured));
+  if (is_sleeping_) wakeup_timer_->SetDeadline(post_time + kContendedWakeupDelay);
+}
+
+void LinuxEventLoop::RecordWakeupLatency(Duration latency) {
+  if (latency < kContendedWakeupLatency) return;
+  if (!wakeup_timer_) {
+    epoll_.AddDescriptor(wakeup_timer_.emplace().descriptor(), EPOLLIN | EPOLLET,
+                         Epoll::kInterruptKey);
+  }
+  contention_end_ = GetTime() + kContentionDuration;
+}
+
+void LinuxEventLoop::AddRemoteCallback(Callback callback) {
+  const MutexLock lock(remote_mutex_);
+  remote_callbacks_.push_back(std::move(callback));
+  has_remote_callbacks_ = true;
 }
 
 TimePoint LinuxEventLoop::GetTime() { return GetBootTime(); }

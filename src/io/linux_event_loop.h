@@ -58,6 +58,10 @@ class LinuxEventLoop final : public EventLoop {
   void CancelTimer(TimerId timer) override;
   uint64_t GenerateRandom() override { return random_(); }
 
+  // Like Post, for another thread that sleeps next. If a thread wakes another of its scheduling
+  // group on a busy processor, both often wait for the next tick. So after such a wait, a timer
+  // wakes the loop instead (journal/decisions/1962-fsync-on-busy-cores.md).
+  void PostBeforeSleep(Callback callback);
   // The only descriptor that another thread needs for Post.
   int GetWakeupDescriptor() const { return wakeup_descriptor_; }
   // Until `deadline` the loop polls instead of sleeping, which saves the latency of a wakeup.
@@ -70,7 +74,9 @@ class LinuxEventLoop final : public EventLoop {
 
  private:
   void RunCallbacks();
+  void AddRemoteCallback(Callback callback);
   void TakeRemoteCallbacks();
+  void RecordWakeupLatency(Duration latency);
   void RunExpiredTimers();
   void ArmTimer();
   // Returns false if the loop has work or is polling. Otherwise the next Post wakes it.
@@ -98,6 +104,8 @@ class LinuxEventLoop final : public EventLoop {
   std::atomic<bool> has_remote_callbacks_ = false;
   std::atomic<bool> is_sleeping_ = false;  // Another thread that clears it wakes the loop.
   std::atomic<bool> is_stopped_ = false;
+  std::optional<TimerDescriptor> wakeup_timer_;  // Set before `contention_end_` is.
+  std::atomic<TimePoint> contention_end_;
 };
 
 }  // namespace hivefs

@@ -9,7 +9,10 @@ constexpr Duration kPollInterval = 50us;
 // About the latency of a wakeup. A loop that has waited less than this wakes no thread.
 constexpr Duration kWakeupDelay = 50us;
 // A busy loop keeps its thread, and so its CPU cache, while another loop waits at most this long.
-constexpr Duration kMaxHandoffDelay = 200us;
+constexpr Duration kMaxHandoffDelay = 2ms;
+// A loop that has had work for this long is saturated. Other loops then get a further thread, even
+// above the limit (journal/decisions/1961-saturated-loops.md).
+constexpr Duration kSaturationDelay = 1ms;
 constexpr Duration kStallTimeout = 2ms;
 // The limit is the least number of threads that would have stayed below this utilization.
 constexpr int kMaxUtilizationPercent = 85;
@@ -95,6 +98,7 @@ void LoopScheduler::RunReadyLoop() {
   ScheduledLoop& entry = *ready_loops_.front();
   ready_loops_.pop_front();
   entry.state = LoopState::kRunning;
+  entry.busy_start_time = std::min(entry.busy_start_time, GetBootTime());
   if (GetQueueDelay() > kWakeupDelay) WakeThread();
   do {
     DelayWatchdog();
@@ -110,11 +114,16 @@ void LoopScheduler::RunReadyLoop() {
     }
     entry.is_notified |= outcome == SliceOutcome::kBusy;
     SetRunningCount(running_count_);
+    if (entry.is_notified && !ready_loops_.empty() &&
+        GetBootTime() - entry.busy_start_time > kSaturationDelay) {
+      running_limit_ = std::max(running_limit_, running_count_ + 1);
+    }
     if (!has_poller_ && GetBootTime() >= poll_time_ + kPollInterval) PollLoops(0);
   } while (entry.is_notified &&
            (ready_loops_.empty() || (WakeThread() && GetQueueDelay() < kMaxHandoffDelay)));
   entry.state = LoopState::kIdle;
-  if (entry.is_notified) NotifyLoop(entry);
+  if (entry.is_notified) return NotifyLoop(entry);
+  entry.busy_start_time = kNoDeadline;
 }
 
 void LoopScheduler::PollLoops(int timeout_ms) {

@@ -37,6 +37,7 @@ class LoopScheduler {
     bool is_notified = false;
     bool has_events = false;
     TimePoint ready_time;
+    TimePoint busy_start_time = kNoDeadline;  // Of its first slice since it was idle.
   };
 
   struct Thread {

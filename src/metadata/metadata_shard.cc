@@ -37,9 +37,12 @@ class MetadataShard final : public StateMachine {
   void StartLeading() override {
     context_.has_advanced_counters = false;
     leader_ = std::make_unique<Leader>(context_, sealed_run_);
+    led_term_ = context_.replica.GetTerm();
+    AdoptHandover();
   }
 
   void StopLeading() override {
+    SendHandover();
     // Cancels the running handlers, which use the leader.
     registrations_.clear();
     leader_.reset();
@@ -57,7 +60,25 @@ class MetadataShard final : public StateMachine {
   }
 
  private:
+  void SendHandover() {
+    const std::shared_ptr<const ShardMap> map = context_.router.GetShardMap();
+    const NodeInfo* successor = map->FindNode(context_.replica.GetLastTransferTarget());
+    if (successor == nullptr) return;
+    if (const auto handover = leader_->leases().MakeHandover(led_term_))
+      context_.router.GetEndpoint().Send(successor->address, context_.replica.GetShardId(),
+                                         *handover);
+  }
+
+  // After a gap in the terms, another leader may have granted leases.
+  void AdoptHandover() {
+    if (!leader_ || !handover_) return;
+    if (handover_->term + 1 == led_term_)
+      leader_->leases().inherited().AdoptHandover(*handover_, handover_time_);
+    handover_.reset();
+  }
+
   void ServeRequests() {
+    Serve<HandOverLeasesRequest>();
     Serve<RegisterRequest, PrepareRequest, CommitRequest, ExecuteRequest, RenewLeaseRequest,
           GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest, TestLockRequest,
           UnregisterRequest, ListOtherMountsRequest>();
@@ -101,6 +122,11 @@ class MetadataShard final : public StateMachine {
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
     if constexpr (Request::kMethod.is_any_replica) {
       co_return co_await snapshot_reads_.Handle(std::move(request));
+    } else if constexpr (std::is_same_v<Request, HandOverLeasesRequest>) {
+      handover_ = std::move(request);
+      handover_time_ = GetTime();
+      AdoptHandover();
+      co_return EmptyReply{};
     } else {
       HIVEFS_CO_TRY(context_.replica.CheckLeader());
       HIVEFS_CHECK(leader_ != nullptr);
@@ -113,6 +139,9 @@ class MetadataShard final : public StateMachine {
   SealedRun sealed_run_{context_};
   SnapshotReadService snapshot_reads_{context_};
   std::unique_ptr<Leader> leader_;
+  uint64_t led_term_ = 0;
+  std::optional<HandOverLeasesRequest> handover_;  // It usually arrives before StartLeading.
+  TimePoint handover_time_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 

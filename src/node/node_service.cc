@@ -43,6 +43,12 @@ NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
   data_loss_reporter_.WatchRestore(components.restore_detector, *components.raft);
 }
 
+std::vector<NodeId> NodeService::ListDelayingNodes() const {
+  std::vector<NodeId> nodes = components_.chunk_store->ListDelayingMembers();
+  std::ranges::copy(components_.raft->ListRecentlyLatePeers(), std::back_inserter(nodes));
+  return nodes;
+}
+
 uint64_t NodeService::UpdateRepairRate(uint64_t repaired_bytes) {
   const Duration elapsed = GetTime() - repair_sample_time_;
   if (elapsed >= kRepairSampleInterval && repaired_bytes >= sampled_repaired_bytes_) {

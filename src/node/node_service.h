@@ -16,6 +16,7 @@ class NodeService {
  private:
   template <typename... Requests>
   void ServeRequests();
+  std::vector<NodeId> ListDelayingNodes() const;
   uint64_t UpdateRepairRate(uint64_t repaired_bytes);
 
   Task<Result<ShardMap>> HandleRequest(GetShardMapRequest request);
@@ -35,7 +36,8 @@ class NodeService {
   uint64_t sampled_repaired_bytes_ = 0;
   uint64_t repair_bytes_per_second_ = 0;
   ProbeService probes_{components_.environment, *components_.router,
-                       [this] { return components_.directories.ListUsablePaths(); }};
+                       [this] { return components_.directories.ListUsablePaths(); },
+                       [this] { return ListDelayingNodes(); }};
   DiskService disks_{components_};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };

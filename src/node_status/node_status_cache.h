@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -60,7 +61,7 @@ class NodeStatusCache {
   ShardRouter& router_;
   const Role role_;
   Mutex mutex_;
-  std::map<NodeId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<NodeId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   TaskScope scope_;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The requests that store and read chunks. Each addresses one chunk shard, which must cover all of
-// its hashes. Hosts send them through transfer/.
+// The requests that store and read chunks. One that addresses a chunk shard has only hashes of
+// that shard. Hosts send them through transfer/.
 
 #include <vector>
 
@@ -17,6 +17,7 @@ namespace hivefs {
 // The limits of one request. The byte limit applies to uploads and to read replies.
 inline constexpr size_t kMaxRequestChunkCount = 4096;
 inline constexpr size_t kMaxRequestChunkBytes = 4 * kMiB;
+inline constexpr size_t kMaxNodeReadChunkCount = 32;
 inline constexpr uint32_t kMaxUploadDelayMs = 256;
 inline constexpr Duration kExpeditedReplayDuration = 2s;
 
@@ -151,6 +152,24 @@ struct ReadChunksRequest {
   // For an erasure-coded shard. The caller asks the positions of SelectReadPositions, of which only
   // the first with a whole copy sends it.
   Extension<uint32_t> avoided_positions;
+};
+
+struct ReadNodeChunksReply {
+  // One for each hash, with no bytes unless the node has read a record of it.
+  std::vector<EncodedChunk> chunks;
+  bool has_timed_out = false;  // Some shard was too slow to wait for.
+};
+
+// To a node (ShardId 0), for chunks of any of its shards. Each shard answers as for a
+// ReadChunksRequest that avoids no position. The absence of a record proves nothing.
+struct ReadNodeChunksRequest {
+  static constexpr Method kMethod{.name = "chunk.ReadFromNode",
+                                  .allowed_roles = ReadChunksRequest::kMethod.allowed_roles,
+                                  .channel = Channel::kBulk,
+                                  .min_level = kLevel1};
+  using Reply = ReadNodeChunksReply;
+
+  std::vector<ChunkHash> hashes;  // At most kMaxNodeReadChunkCount.
 };
 
 struct ChunkIndexEntry {

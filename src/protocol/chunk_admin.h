@@ -87,7 +87,8 @@ struct ChunkNodeStatistics {
   bool is_first_disk_low = false;  // FirstDiskLevel::kReserveOnly, which makes available_bytes 0.
   // The mean wait for upload credits, over about the last second.
   Extension<uint32_t> upload_wait_ms;
-  Extension<std::vector<NodeId>> delaying_members;  // See MemberDelays.
+  // See MemberDelays. Only a control leader of release 0.4.0 reads it.
+  Extension<std::vector<NodeId>> delaying_members;
 };
 
 // To a node (ShardId 0).

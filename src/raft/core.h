@@ -101,6 +101,8 @@ class RaftCore {
   Status StartLeadershipTransfer(NodeId target);
   // Ends the deferral of all present entries. See RaftDeferral.
   void FlushDeferredEntries() { deferral_.Flush(log_.GetLastIndex()); }
+  // Ends the deferral for the follower `node`. Returns false if nothing was deferred.
+  bool AnnounceCommits(NodeId node);
 
   // On the leader: it still led after this call once GetConfirmedRound reaches the result.
   uint64_t RequestReadRound();
@@ -152,6 +154,7 @@ class RaftCore {
   RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }
   bool has_forked() const { return has_forked_; }
   const RaftHistory& history() const { return history_; }
+  NodeId last_transfer_target() const { return last_transfer_target_; }
   uint64_t commit_index() const { return commit_index_; }
   uint64_t durable_index() const { return durable_index_; }
   const RaftEntryLog& log() const { return log_; }
@@ -400,6 +403,7 @@ class RaftCore {
   Duration commit_latency_{};  // Of the entry that `own_lag_timer_` awaits.
   LagTimer sync_lag_timer_;    // For how long the next entry has awaited this node's disk.
   Duration sync_latency_ = Duration::max();  // Its last final value in this leadership.
+  NodeId last_transfer_target_;              // Outlasts the transfer and the leadership.
   NodeId transfer_target_;
   TimePoint transfer_deadline_;
   bool is_campaign_requested_ = false;

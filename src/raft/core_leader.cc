@@ -30,6 +30,7 @@ void RaftCore::BecomeLeader() {
   leader_ = self_;
   verified_term_ = term();
   election_attempt_count_ = 0;
+  last_transfer_target_ = {};
   UpdateFollowerSet();
   // Most followers are up to date, so streaming at once saves a round trip.
   for (auto& [node, progress] : followers_) progress.mode = ReplicationMode::kStreaming;
@@ -130,7 +131,7 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
                      progress.lag_timer.lag / 1ms);
   }
   FlushDeferredEntries();
-  transfer_target_ = target;
+  transfer_target_ = last_transfer_target_ = target;
   transfer_deadline_ = context_.GetTime() + kTransferTimeout;
   is_campaign_requested_ = false;
   return {};

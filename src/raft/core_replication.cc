@@ -206,6 +206,19 @@ NodeId RaftCore::FindLaggingFollower() const {
   return {};
 }
 
+bool RaftCore::AnnounceCommits(NodeId node) {
+  const auto follower = followers_.find(node);
+  if (follower == followers_.end()) return false;
+  Progress& progress = follower->second;
+  if (progress.mode != ReplicationMode::kStreaming || progress.next_index <= commit_index_) {
+    FlushDeferredEntries();
+    return true;
+  }
+  if (progress.sent_commit_index >= commit_index_) return false;
+  SendProbe(node, progress);
+  return true;
+}
+
 // An empty request. The response reveals a lost request, and repeats a lost acknowledgement.
 void RaftCore::SendProbe(NodeId node, Progress& progress) {
   if (progress.next_index <= log_.base().index) StartProbing(progress, log_.GetLastIndex() + 1);

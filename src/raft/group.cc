@@ -137,9 +137,14 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
 }
 
 void RaftGroup::RefreshVoterRoles() {
-  if (auto map = services_.router.GetShardMap(); map != voter_role_map_) {
-    voter_role_map_ = std::move(map);
-    index_only_voters_ = GetIndexOnlyVoters(*voter_role_map_, shard_);
+  if (services_.router.IsCurrentMap(voter_role_map_.get())) return;
+  voter_role_map_ = services_.router.GetShardMap();
+  index_only_voters_ = GetIndexOnlyVoters(*voter_role_map_, shard_);
+  slow_nodes_.clear();
+  for (const NodeInfo& node : voter_role_map_->nodes) {
+    // A restarted node still has its own mark, which must not delay its elections.
+    if (node.is_slow || (node.is_stopping && node.id != services_.options.node))
+      slow_nodes_.push_back(node.id);
   }
 }
 
@@ -284,10 +289,10 @@ void RaftGroup::RunStep() {
 
 void RaftGroup::SendMessages(std::vector<RaftMessage> messages) {
   if (messages.empty()) return;
-  const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
+  RefreshVoterRoles();
   RpcEndpoint& endpoint = services_.router.GetEndpoint();
   for (RaftMessage& message : messages) {
-    const NodeInfo* node = map->FindNode(message.header.receiver);
+    const NodeInfo* node = voter_role_map_->FindNode(message.header.receiver);
     if (node == nullptr) continue;
     // All later append requests follow on the same channel, so that none overtakes another.
     uses_bulk_channel_ = uses_bulk_channel_ || HasAttachment(message);

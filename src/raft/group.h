@@ -33,6 +33,8 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   Task<> FlushStores() override;
   uint64_t GetAppliedIndex() const override { return stores_.applied().position.index; }
   uint64_t GetLastIndex() const override { return core_.log().GetLastIndex(); }
+  uint64_t GetTerm() const override { return core_.term(); }
+  NodeId GetLastTransferTarget() const override { return core_.last_transfer_target(); }
   uint64_t GetDataLossCount() const override { return core_.term() / kRaftTermsPerDataLoss; }
   bool IsLeader() const override { return is_leading_; }
   bool IsVerified() const override { return stores_.applied().unverified_index == 0; }
@@ -40,7 +42,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   NodeId FindLaggingFollower() const override { return core_.FindLaggingFollower(); }
   Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;
   Future<Status> AwaitReadBarrier() override;
-  void AnnounceCommits() override { GetMutableCore().FlushDeferredEntries(); }
+  void AnnounceCommits(NodeId follower) override {
+    if (core_.AnnounceCommits(follower)) ScheduleStep();
+  }
 
   // Schedules a step for whatever the caller does to the core.
   RaftCore& GetMutableCore();
@@ -77,10 +81,8 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   }
   bool IsPeerCongested(NodeId node) override { return services_.monitor.IsPeerCongested(node); }
   bool IsNodeSlow(NodeId node) override {
-    const auto map = services_.router.GetShardMap();
-    // A restarted node still has its own mark, which must not delay its elections.
-    return map->HasNodeFlag(node, &NodeInfo::is_slow) ||
-           (node != services_.options.node && map->HasNodeFlag(node, &NodeInfo::is_stopping));
+    RefreshVoterRoles();
+    return ContainsNode(slow_nodes_, node);
   }
   bool IsIndexOnlyVoter(NodeId node) override;
   bool IsNodeLate(NodeId node) override;
@@ -128,6 +130,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   const std::shared_ptr<RaftGroup*> step_target_ = std::make_shared<RaftGroup*>(this);
   bool is_step_scheduled_ = false;
   std::optional<EventLoop::TimerId> tick_timer_;
+  std::shared_ptr<const ShardMap> voter_role_map_;
+  std::span<const NodeId> index_only_voters_;  // Points into `voter_role_map_`.
+  std::vector<NodeId> slow_nodes_;             // By `voter_role_map_`.
   RaftReplicaStores stores_;
   RaftCore core_;
   RaftGroupWriter writer_;
@@ -149,8 +154,6 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   uint64_t counted_entry_bytes_ = 0;  // This group's part of the node's sum.
   // The term, the leader, and the committed and latest memberships.
   std::tuple<uint64_t, NodeId, RaftPosition, RaftPosition> announced_view_;
-  std::shared_ptr<const ShardMap> voter_role_map_;
-  std::span<const NodeId> index_only_voters_;  // Points into `voter_role_map_`.
 
   std::unique_ptr<StateMachine> state_machine_;
   std::unique_ptr<RaftReplicaComparer> comparer_;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinLateAge = 250ms;
 constexpr int kLateLatencyFactor = 4;
 constexpr Duration kLateRetention = 2 * kRaftTickInterval;
+constexpr Duration kReportRetention = 2s;  // Several rounds of probes.
 // The estimate moves by this fraction towards each sample, so it settles at the median.
 constexpr int kMedianStepDivisor = 16;
 constexpr Duration kMinMedianLatency = 10ms;
@@ -28,16 +29,25 @@ void RaftPeerDelays::RecordAnswer(Duration latency) {
 void RaftPeerDelays::RecordPendingRequest(NodeId node, Duration age, TimePoint now) {
   if (age < kMinLateAge) return;
   const MutexLock lock(mutex_);
-  std::ignore =
-      absl::erase_if(late_end_times_, [now](const auto& peer) { return peer.second <= now; });
   if (age >= kLateLatencyFactor * median_latency_) late_end_times_[node] = now + kLateRetention;
 }
 
 bool RaftPeerDelays::IsLate(NodeId node, size_t peer_count, TimePoint now) const {
   const MutexLock lock(mutex_);
   const auto end_time = late_end_times_.find(node);
-  return end_time != late_end_times_.end() && now < end_time->second &&
-         kPeersPerLatePeer * late_end_times_.size() <= peer_count;
+  const auto is_late = [now](const auto& peer) { return now < peer.second; };
+  return end_time != late_end_times_.end() && is_late(*end_time) &&
+         kPeersPerLatePeer * std::ranges::count_if(late_end_times_, is_late) <= peer_count;
+}
+
+std::set<NodeId> RaftPeerDelays::ListRecentlyLatePeers(size_t peer_count, TimePoint now) const {
+  const MutexLock lock(mutex_);
+  std::set<NodeId> nodes;
+  for (const auto& [node, end_time] : late_end_times_) {
+    if (now < end_time + kReportRetention) nodes.insert(node);
+  }
+  if (kPeersPerLatePeer * nodes.size() > peer_count) nodes.clear();
+  return nodes;
 }
 
 }  // namespace hivefs

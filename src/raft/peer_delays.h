@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "base/units.h"
@@ -23,6 +25,8 @@ class RaftPeerDelays {
   // False for all peers if over a third of `peer_count` are late. This node or the whole pool is
   // then overloaded, and additional copies would only add to that.
   bool IsLate(NodeId node, size_t peer_count, TimePoint now) const;
+  // The peers that were late in the last seconds, unless they are over a third of `peer_count`.
+  std::set<NodeId> ListRecentlyLatePeers(size_t peer_count, TimePoint now) const;
 
  private:
   mutable Mutex mutex_;

@@ -353,6 +353,11 @@ class RaftHostImpl final : public RaftHost {
     return monitor_.GetSilenceDuration(node);
   }
 
+  std::set<NodeId> ListRecentlyLatePeers() const override {
+    const size_t node_count = loops_.front()->services->router.GetShardMap()->nodes.size();
+    return delays_.ListRecentlyLatePeers(node_count - 1, GetTime());
+  }
+
   RaftHostStatistics GetStatistics() const override {
     RaftHostStatistics statistics{.election_count = counters_.election_count,
                                   .applied_entry_count = counters_.applied_entry_count,

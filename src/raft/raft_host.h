@@ -145,6 +145,8 @@ class RaftHost {
   // How long this running process has received no heartbeat from `node`, or zero if it expects
   // none.
   virtual Duration GetSilenceDuration(NodeId node) const = 0;
+  // See RaftPeerDelays.
+  virtual std::set<NodeId> ListRecentlyLatePeers() const = 0;
   virtual RaftHostStatistics GetStatistics() const = 0;
 };
 

@@ -68,6 +68,9 @@ class Replica {
   virtual uint64_t GetLastIndex() const = 0;
   // On the leader: how often an operator has accepted that the group may have lost entries.
   virtual uint64_t GetDataLossCount() const = 0;
+  virtual uint64_t GetTerm() const = 0;
+  // The target of the last transfer that this replica started in its latest leadership, if any.
+  virtual NodeId GetLastTransferTarget() const = 0;
   // True between StartLeading and StopLeading.
   virtual bool IsLeader() const = 0;
   // False while the store derives from a snapshot that no second replica has confirmed.
@@ -86,8 +89,9 @@ class Replica {
   // After success, the store reflects every entry that was committed before this call.
   virtual Future<Status> AwaitReadBarrier() = 0;
   // Followers normally apply an entry up to RaftDeferral::kInterval after its commit. On the
-  // leader, this call and AwaitReadBarrier end that delay for the present entries.
-  virtual void AnnounceCommits() = 0;
+  // leader, AwaitReadBarrier ends that delay for the present entries, and this call ends it for
+  // `follower`.
+  virtual void AnnounceCommits(NodeId follower) = 0;
 };
 
 // A piece of the replicated state that a service keeps outside GetStore.

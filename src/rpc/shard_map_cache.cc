@@ -124,6 +124,7 @@ void ShardMapCache::UpdateMap(ShardMap map) {
   }
   if (keeps_splits_) AddMissingSplits(*map_, map);
   const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
+  current_map_ = map_.get();
   UpdateEndpoint();
   if (const auto waiter = std::exchange(map_waiter_, std::nullopt)) waiter->SetValue();
   if (!keeps_nodes_connected_) return;

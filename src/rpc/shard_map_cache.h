@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "async/task_scope.h"
 #include "base/mutex.h"
 #include "protocol/shard_map.h"
@@ -18,6 +20,7 @@ class ShardMapCache {
                 bool keeps_splits);
 
   std::shared_ptr<const ShardMap> GetMap() const;
+  bool IsCurrentMap(const ShardMap* map) const { return map == current_map_; }
   // Has no effect unless `map` is newer.
   void UpdateMap(ShardMap map);
   void KeepNodesConnected();
@@ -39,6 +42,7 @@ class ShardMapCache {
   const std::vector<std::string> configured_addresses_;
   mutable Mutex mutex_;
   std::shared_ptr<const ShardMap> map_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<const ShardMap*> current_map_ = map_.get();
   bool keeps_nodes_connected_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_refreshing_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<NodeId> requested_source_ ABSL_GUARDED_BY(mutex_);

@@ -38,6 +38,7 @@ class CachingShardRouter final : public ShardRouter {
 
   RpcEndpoint& GetEndpoint() override { return endpoint_; }
   std::shared_ptr<const ShardMap> GetShardMap() override { return map_cache_.GetMap(); }
+  bool IsCurrentMap(const ShardMap* map) override { return map_cache_.IsCurrentMap(map); }
   void UpdateShardMap(ShardMap map) override { map_cache_.UpdateMap(std::move(map)); }
   Future<Unit> WaitForMapAfter(uint64_t version) override {
     return map_cache_.WaitForMapAfter(version);

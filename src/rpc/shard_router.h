@@ -29,6 +29,8 @@ class ShardRouter {
 
   virtual RpcEndpoint& GetEndpoint() = 0;
   virtual std::shared_ptr<const ShardMap> GetShardMap() = 0;
+  // True if GetShardMap would return `map`. It takes no lock, so loops do not contend.
+  virtual bool IsCurrentMap(const ShardMap* map) { return GetShardMap().get() == map; }
   // Has no effect unless `map` is newer than the cached one.
   virtual void UpdateShardMap(ShardMap map) = 0;
   // Completes once the map's version exceeds `version`. Only the latest waiter is notified.

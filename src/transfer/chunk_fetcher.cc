@@ -11,15 +11,13 @@
 #include "protocol/chunk_records.h"
 #include "rpc/fan_out.h"
 #include "transfer/chunk_verification.h"
+#include "transfer/node_round.h"
 #include "transfer/shard_groups.h"
 
 namespace hivefs {
 namespace {
 
 constexpr size_t kMaxReadGroupChunkCount = 32;
-constexpr Duration kMinHedgeDelay = 100ms;
-// A link works if bytes of a reply arrive within this time.
-constexpr Duration kReplyProgressTimeout = 750ms;
 constexpr Duration kMaxReorderingTime = 5s;
 constexpr Duration kDeadlineExtension = 5s;
 // While more chunks are requested, their replies would delay the control connection's other calls.
@@ -31,10 +29,24 @@ constexpr Duration kCheckReadTimeout = 8s;
 constexpr Duration kMaxReadRetryInterval = 500ms;
 // After this time, which doubles, a coded read asks again without waiting for the stalled members.
 constexpr Duration kFirstMemberRoundTimeout = 1s;
+constexpr uint64_t kMaxVerificationBatchBytes = 512 * kKiB;
 
 static_assert(kMaxReadGroupChunkCount <= kMaxGatheredChunkCount);
 
 }  // namespace
+
+ChunkFetcher::ChunkFetcher(Environment& environment, ShardRouter& router, NodeId local_node)
+    : verifier_(environment, kMaxVerificationBatchBytes),
+      router_(router),
+      local_node_(local_node) {}
+
+void ChunkFetcher::VerificationJob::Run() {
+  intact_chunks = std::exchange(decoding, {}).DecodeChunks(code);
+  for (EncodedChunk& copy : std::exchange(copies, {})) {
+    if (Result<Buffer> bytes = VerifyChunk(copy); bytes.ok())
+      intact_chunks.push_back({.encoded = std::move(copy), .bytes = *std::move(bytes)});
+  }
+}
 
 // Reads one group of a call, and writes each outcome to `results`.
 class ChunkFetcher::GroupRead {
@@ -86,35 +98,21 @@ class ChunkFetcher::GroupRead {
  private:
   bool IsShardSplit() const { return fetcher_.router_.GetShardMap()->FindShard(shard_) == nullptr; }
 
-  // True if `node` is sending replies, and has answered no much later request. Its reply then waits
-  // for the link, and not for a disk.
   bool IsReplyQueued(NodeId node) const {
     const auto start_time = start_times_.find(node);
-    const std::shared_ptr<const ShardMap> map = fetcher_.router_.GetShardMap();
-    const NodeInfo* info = map->FindNode(node);
-    if (start_time == start_times_.end() || info == nullptr) return false;
-    const TimePoint progress_time =
-        fetcher_.router_.GetEndpoint().GetReplyProgressTime(info->address);
-    return GetTime() < progress_time + kReplyProgressTimeout &&
-           fetcher_.answered_start_times_[node] < start_time->second + kMaxReorderingTime;
+    return start_time != start_times_.end() && fetcher_.IsReplyQueued(node, start_time->second);
   }
 
-  // Ends when the next replica should be asked too. The mean latency grows while replies queue.
+  // Ends when the next replica should be asked too.
   Task<> WaitForHedge(NodeId node, std::optional<Semaphore::Permit>& permit, TimePoint start_time) {
-    const auto get_hedge_time = [&] {
-      return start_time + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
-    };
     while (true) {
-      while (GetTime() < get_hedge_time()) {
-        co_await SleepUntil(std::min(get_hedge_time(), GetTime() + kReplyProgressTimeout));
-      }
+      co_await fetcher_.WaitUntilLate(start_time);
       if (round_count_ > 0 && !start_times_.contains(node)) co_return;  // A member has answered.
       fetcher_.DemoteNode(node);
       const bool may_be_queued =
           GetTime() < start_time + kReplyProgressTimeout || IsReplyQueued(node);
       if (permit || !may_be_queued) co_return;
-      permit = co_await AwaitFor(kMinHedgeDelay, fetcher_.hedge_budget_.Acquire(pending_.size()));
-      if (GetTime() < get_hedge_time()) permit.reset();
+      permit = co_await fetcher_.AcquireHedgePermit(start_time, pending_.size());
     }
   }
 
@@ -257,11 +255,8 @@ class ChunkFetcher::GroupRead {
     DecodingJob job = records_.AddRecords(node.id, std::move(records));
     if (job.chunks.empty()) co_return;
     const uint64_t byte_count = job.byte_count;
-    auto decode_chunks = [code = GetErasureCode(*fetcher_.router_.GetShardMap()),
-                          job = std::move(job)] { return job.DecodeChunks(code); };
-    const std::vector<FetchedChunk> chunks =
-        co_await fetcher_.environment_.RunOnWorkerIfLarge(byte_count, std::move(decode_chunks));
-    for (const FetchedChunk& chunk : chunks) SetResult(chunk.encoded.descriptor.hash, chunk);
+    const ErasureCode code = GetErasureCode(*fetcher_.router_.GetShardMap());
+    co_await VerifyChunks({.decoding = std::move(job), .code = code}, byte_count);
   }
 
   template <typename Request>
@@ -278,9 +273,7 @@ class ChunkFetcher::GroupRead {
         node.address, shard_, method, EncodeToBuffers(request)));
     ReadChunksReply reply = HIVEFS_CO_TRY(DecodeMessage<ReadChunksReply>(bytes));
     HIVEFS_CO_TRY(CheckAnsweringNode(node, reply.node));
-    fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
-    TimePoint& answered_start_time = fetcher_.answered_start_times_[node.id];
-    answered_start_time = std::max(answered_start_time, start_time);
+    fetcher_.RecordAnswer(node.id, start_time);
     newest_map_version_ = std::max(newest_map_version_, reply.map_version);
     has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;
     co_return reply;
@@ -310,17 +303,15 @@ class ChunkFetcher::GroupRead {
     const size_t received_count = chunks.size();
     uint64_t byte_count = 0;
     for (const EncodedChunk& chunk : chunks) byte_count += chunk.descriptor.size;
-    const std::vector<FetchedChunk> verified =
-        co_await fetcher_.environment_.RunOnWorkerIfLarge(byte_count, [chunks = std::move(chunks)] {
-          std::vector<FetchedChunk> intact;
-          for (const EncodedChunk& chunk : chunks) {
-            Result<Buffer> bytes = VerifyChunk(chunk);
-            if (bytes.ok()) intact.push_back({.encoded = chunk, .bytes = *std::move(bytes)});
-          }
-          return intact;
-        });
-    for (const FetchedChunk& chunk : verified) SetResult(chunk.encoded.descriptor.hash, chunk);
-    co_return verified.size() == received_count;
+    co_return co_await VerifyChunks({.copies = std::move(chunks)}, byte_count) == received_count;
+  }
+
+  // Sets the result of each intact chunk, and returns their number.
+  Task<size_t> VerifyChunks(VerificationJob job, uint64_t byte_count) {
+    job = co_await fetcher_.verifier_.RunJob(std::move(job), byte_count);
+    for (const FetchedChunk& chunk : job.intact_chunks)
+      SetResult(chunk.encoded.descriptor.hash, chunk);
+    co_return job.intact_chunks.size();
   }
 
   Task<Status> FailDeletedChunks() {
@@ -450,15 +441,45 @@ bool ChunkFetcher::IsDemoted(NodeId node) const {
   return demotion != demotion_deadlines_.end() && GetTime() < demotion->second;
 }
 
+void ChunkFetcher::RecordAnswer(NodeId node, TimePoint start_time) {
+  mean_latency_ += (GetTime() - start_time - mean_latency_) / 8;
+  TimePoint& answered_start_time = answered_start_times_[node];
+  answered_start_time = std::max(answered_start_time, start_time);
+}
+
+bool ChunkFetcher::IsReplyQueued(NodeId node, TimePoint start_time) {
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  const NodeInfo* info = map->FindNode(node);
+  if (info == nullptr) return false;
+  const TimePoint progress_time = router_.GetEndpoint().GetReplyProgressTime(info->address);
+  return GetTime() < progress_time + kReplyProgressTimeout &&
+         answered_start_times_[node] < start_time + kMaxReorderingTime;
+}
+
+TimePoint ChunkFetcher::GetHedgeTime(TimePoint start_time) const {
+  return start_time + std::max(kMinHedgeDelay, 4 * mean_latency_);
+}
+
+Task<> ChunkFetcher::WaitUntilLate(TimePoint start_time) {
+  while (GetTime() < GetHedgeTime(start_time))
+    co_await SleepUntil(std::min(GetHedgeTime(start_time), GetTime() + kReplyProgressTimeout));
+}
+
+Task<std::optional<Semaphore::Permit>> ChunkFetcher::AcquireHedgePermit(TimePoint start_time,
+                                                                        size_t chunk_count) {
+  std::optional<Semaphore::Permit> permit =
+      co_await AwaitFor(kMinHedgeDelay, hedge_budget_.Acquire(chunk_count));
+  if (GetTime() < GetHedgeTime(start_time)) permit.reset();
+  co_return permit;
+}
+
 Task<std::vector<Result<FetchedChunk>>> ChunkFetcher::FetchChunks(
     std::vector<ChunkHash> hashes, bool retries, TimePoint deadline,
     const RequiredFragments* fragments) {
-  std::vector<ChunkDescriptor> chunks;
-  chunks.reserve(hashes.size());
-  for (const ChunkHash& hash : hashes) chunks.push_back({.hash = hash});
   std::vector<Result<FetchedChunk>> results(
       hashes.size(), Status(ErrorCode::kTimeout, "no replica with the chunk is reachable"));
 
+  NodeRound node_round(*this, hashes, results);
   std::deque<GroupRead> reads;
   Notifier read_ended;
   std::function<void(std::vector<ChunkShardGroup>)> start_reads;
@@ -476,12 +497,33 @@ Task<std::vector<Result<FetchedChunk>>> ChunkFetcher::FetchChunks(
           });
     }
   };
-  start_reads(GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount));
+  const auto start_reads_of = [&](const std::vector<size_t>& indexes) {
+    std::vector<ChunkDescriptor> chunks;
+    chunks.reserve(indexes.size());
+    for (const size_t index : indexes) chunks.push_back({.hash = hashes[index]});
+    std::vector<ChunkShardGroup> groups =
+        GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount);
+    for (ChunkShardGroup& group : groups) {
+      for (GroupedChunk& chunk : group.chunks) {
+        for (size_t& index : chunk.indexes) index = indexes[index];
+      }
+    }
+    start_reads(std::move(groups));
+  };
+  const std::vector<size_t> other_indexes = node_round.SendRequests(/*is_repair=*/!retries);
+  start_reads_of(other_indexes);
+  if (other_indexes.size() < hashes.size()) {
+    tasks.Spawn([&]() -> Task<> {
+      start_reads_of(co_await node_round.CollectChunks());
+      read_ended.NotifyAll();
+    });
+  }
   const auto wait_for_reads = [&]() -> Task<> {
     while (tasks.size() > 0) co_await read_ended.Wait();
   };
   while (!co_await AwaitUntil(deadline, wait_for_reads())) {
-    if (std::ranges::none_of(reads, &GroupRead::HasQueuedReply)) break;
+    if (!node_round.HasQueuedReply() && std::ranges::none_of(reads, &GroupRead::HasQueuedReply))
+      break;
     deadline = GetTime() + kDeadlineExtension;
   }
   tasks.CancelAll();

@@ -8,6 +8,7 @@
 #include "protocol/chunk.h"
 #include "rpc/shard_router.h"
 #include "transfer/coding/record_collector.h"
+#include "transfer/work_batcher.h"
 
 namespace hivefs {
 
@@ -26,8 +27,7 @@ namespace hivefs {
 class ChunkFetcher {
  public:
   // A node sets `local_node` to repair its own replicas. It is asked only for a missing fragment.
-  ChunkFetcher(Environment& environment, ShardRouter& router, NodeId local_node = {})
-      : environment_(environment), router_(router), local_node_(local_node) {}
+  ChunkFetcher(Environment& environment, ShardRouter& router, NodeId local_node = {});
 
   // Returns the uncompressed bytes for each hash. A Buffer may be a slice of a reply that holds
   // other chunks of the same call. One call with many hashes costs less than many calls.
@@ -46,6 +46,21 @@ class ChunkFetcher {
 
  private:
   class GroupRead;
+  class NodeRound;
+
+  static constexpr Duration kMinHedgeDelay = 100ms;
+  // A link works if bytes of a reply arrive within this time.
+  static constexpr Duration kReplyProgressTimeout = 750ms;
+
+  // Turns the records of one reply into verified chunks.
+  struct VerificationJob {
+    void Run();
+
+    std::vector<EncodedChunk> copies;
+    DecodingJob decoding;
+    ErasureCode code;  // Of `decoding`.
+    std::vector<FetchedChunk> intact_chunks;
+  };
 
   Task<std::vector<Result<FetchedChunk>>> FetchChunks(std::vector<ChunkHash> hashes, bool retries,
                                                       TimePoint deadline,
@@ -54,8 +69,19 @@ class ChunkFetcher {
   std::vector<NodeInfo> RankReplicas(ShardId shard) const;
   void DemoteNode(NodeId node);
   bool IsDemoted(NodeId node) const;
+  // These take the `start_time` of a request.
+  void RecordAnswer(NodeId node, TimePoint start_time);
+  // True if `node` is sending replies, and has answered no much later request. Its reply then waits
+  // for the link, and not for a disk.
+  bool IsReplyQueued(NodeId node, TimePoint start_time);
+  // The mean latency grows while replies queue, and with it the time at which a request is late.
+  TimePoint GetHedgeTime(TimePoint start_time) const;
+  Task<> WaitUntilLate(TimePoint start_time);
+  // Returns nullopt if the budget stays exhausted for a moment, or the request is no longer late.
+  Task<std::optional<Semaphore::Permit>> AcquireHedgePermit(TimePoint start_time,
+                                                            size_t chunk_count);
 
-  Environment& environment_;
+  WorkBatcher<VerificationJob> verifier_;
   ShardRouter& router_;
   const NodeId local_node_;
   Duration mean_latency_ = 5ms;
@@ -64,6 +90,7 @@ class ChunkFetcher {
   // For each node, the start time of the newest request that it has answered.
   std::map<NodeId, TimePoint> answered_start_times_;
   size_t requested_chunk_count_ = 0;
+  std::optional<TimePoint> late_node_round_time_;  // Set while NodeRound is paused.
   // In chunks. It limits the duplicates of queued replies, which may share their bottleneck.
   Semaphore hedge_budget_{8};
 };

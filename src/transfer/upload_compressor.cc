@@ -1,15 +1,20 @@
 #include "transfer/upload_compressor.h"
 
-#include "async/wait.h"
-
 namespace hivefs {
 namespace {
 
 constexpr uint64_t kCompressionCostFactor = 16;
-// About 2 ms of compression. Further uploads go to another worker.
-constexpr uint64_t kMaxCompressionJobCost = kCompressionCostFactor * 512 * kKiB;
+// About 2 ms of compression.
+constexpr uint64_t kMaxCompressionBatchCost = kCompressionCostFactor * 512 * kKiB;
+// After this many consecutive incompressible chunks, the next one is expected to be incompressible.
+constexpr uint64_t kMinIncompressibleChunkCount = 16;
 
-void CompressChunks(UploadRequest& request) {
+}  // namespace
+
+UploadCompressor::UploadCompressor(Environment& environment)
+    : batcher_(environment, kMaxCompressionBatchCost) {}
+
+void UploadCompressor::CompressionJob::Run() {
   for (EncodedChunk& chunk : request.chunks) {
     CompressedBytes compressed = CompressChunk(std::move(chunk.bytes));
     chunk.compression = compressed.compression;
@@ -17,33 +22,16 @@ void CompressChunks(UploadRequest& request) {
   }
 }
 
-}  // namespace
-
-Future<UploadRequest> UploadCompressor::CompressUpload(UploadRequest request) {
-  if (!open_job_ || open_job_->cost >= kMaxCompressionJobCost) {
-    open_job_ = std::make_shared<Job>();
-    scope_.Spawn(RunJob(open_job_));
+Task<UploadRequest> UploadCompressor::CompressUpload(UploadRequest request) {
+  uint64_t cost = 0;
+  for (const EncodedChunk& chunk : request.chunks) cost += chunk.bytes.size();
+  if (incompressible_chunk_count_ < kMinIncompressibleChunkCount) cost *= kCompressionCostFactor;
+  CompressionJob job = co_await batcher_.RunJob({std::move(request)}, cost);
+  for (const EncodedChunk& chunk : job.request.chunks) {
+    incompressible_chunk_count_ =
+        chunk.compression == Compression::kNone ? incompressible_chunk_count_ + 1 : 0;
   }
-  for (const EncodedChunk& chunk : request.chunks)
-    open_job_->cost += chunk.bytes.size() * (was_compressible_ ? kCompressionCostFactor : 1);
-  open_job_->requests.push_back(std::move(request));
-  return open_job_->promises.emplace_back().GetFuture();
-}
-
-Task<> UploadCompressor::RunJob(std::shared_ptr<Job> job) {
-  co_await YieldToLoop();
-  if (open_job_ == job) open_job_.reset();
-  std::vector<UploadRequest> compressed = co_await environment_.RunOnWorkerIfLarge(
-      job->cost, [requests = std::move(job->requests)]() mutable {
-        std::ranges::for_each(requests, CompressChunks);
-        return std::move(requests);
-      });
-  was_compressible_ = false;
-  for (size_t index = 0; index < compressed.size(); ++index) {
-    for (const EncodedChunk& chunk : compressed[index].chunks)
-      was_compressible_ |= chunk.compression != Compression::kNone;
-    job->promises[index].SetValue(std::move(compressed[index]));
-  }
+  co_return std::move(job.request);
 }
 
 }  // namespace hivefs

@@ -1,6 +1,7 @@
 #include "chunk_store/coding/coded_shard.h"
 
 #include "chunk_store/coding/orphan_records.h"
+#include "chunk_store/node_tick.h"
 
 namespace hivefs {
 
@@ -105,7 +106,7 @@ Task<Result<ConvertChunksReply>> CodedShard::HandleConvert() {
 Task<> CodedShard::RunLeaderLoop() {
   constexpr Duration kLeaderLoopInterval = 1s;
   while (true) {
-    co_await SleepFor(kLeaderLoopInterval);
+    co_await SleepUntil(GetNextNodeTick(shard_.node.options.node, kLeaderLoopInterval));
     if (!shard_.replica.IsLeader() || !shard_.is_coded) continue;
     std::ignore = co_await writer_.AdvanceFence(/*covers_all_batches=*/false);
     co_await converter_.ConvertInBackground();

@@ -18,7 +18,8 @@ Task<> OfferChecker::CheckIndexedChunks(const std::vector<ChunkHash>& hashes,
   const uint32_t lacking_count = shard_.index.GetSummary().GetCodingSummary().unconverted_count == 0
                                      ? 0
                                      : copy_count - std::min(copy_count, map->replica_count);
-  if (holders_.CountCompletePeers() + (is_complete ? 1 : 0) > data_count + lacking_count) {
+  const size_t peer_count = data_count + lacking_count + (is_complete ? 0 : 1);
+  if (holders_.CountCompletePeers(peer_count) >= peer_count) {
     std::ranges::replace(answers, OfferAnswer::kRepairing, OfferAnswer::kStored);
     co_return;
   }

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMinBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
 constexpr uint64_t kMinBulkWriteBytes = 32 * kMiB;  // Since the last flush.
+// With this much in flight, the journal's disk stays busy while the next record is encoded.
+constexpr uint64_t kMaxUnwrittenBytes = 4 * kMiB;
 
 // A change is chunked at the first tick, and cut at the third.
 constexpr Duration kTimerInterval = 25ms;
@@ -177,6 +179,8 @@ Future<Status> FileWriter::Flush() {
 }
 
 void FileWriter::StartFlush(const Promise<Status>& flush) {
+  // The journal need not take the chunks that the hive confirms during the flush.
+  if (unflushed_bytes_ >= kMinBulkWriteBytes) shard_.ExpediteChunks();
   // A rename or another host's open often follows the flush of a large file.
   if (std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes) expedited_serial_ = last_serial_;
   DemandJournaling(last_serial_);
@@ -310,6 +314,9 @@ Task<> FileWriter::JournalStagedRecords() {
       chunk->AddWaiter(wakeup_);
       co_await wakeup_.GetFuture();
     }
+    // The hive may confirm the chunks of `record` while the disk writes those of earlier ones.
+    if (GetJournalCost(record) >= kMinBatchBytes && session_.throttle().IsProgressing(GetTime()))
+      co_await journal_.WaitForWrites(kMaxUnwrittenBytes);
     if (!std::holds_alternative<std::monostate>(record.operation)) {
       journal_error_ = co_await JournalRecord(record);
     }

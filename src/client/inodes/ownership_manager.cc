@@ -6,6 +6,9 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
+// Each round of releases costs a Raft entry. So a closed file that has been idle for this long is
+// released with any inode that reaches kIdleTimeout.
+constexpr Duration kClosedFileIdleTimeout = 100ms;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr Duration kMinYieldDelay = 2ms;
 constexpr Duration kMaxYieldDelay = 500ms;
@@ -220,21 +223,31 @@ Task<Status> OwnershipManager::ReleaseAll() {
 }
 
 bool OwnershipManager::IsIdle(const HostInode& inode) const {
-  return inode.last_change_time + kIdleTimeout <= GetTime() &&
-         CanRelease(inode, ReleaseReason::kIdle) && !HasUncommittedChanges(inode);
+  const bool is_closed_file = !inode.directory && inode.handles.empty() && !inode.is_acquired_ahead;
+  const Duration timeout = is_closed_file ? kClosedFileIdleTimeout : kIdleTimeout;
+  return inode.last_change_time + timeout <= GetTime() && CanRelease(inode, ReleaseReason::kIdle) &&
+         !HasUncommittedChanges(inode);
+}
+
+void OwnershipManager::ReleaseIdleInodes() {
+  std::vector<HostInodePointer> idle_inodes;
+  bool is_release_due = false;
+  for (const auto& [id, inode] : owned_inodes_) {
+    if (inode->is_in_transition || !IsIdle(*inode)) continue;
+    idle_inodes.push_back(inode);
+    is_release_due |= inode->last_change_time + kIdleTimeout <= GetTime();
+  }
+  if (!is_release_due) return;
+  for (const HostInodePointer& inode : idle_inodes) StartRelease(inode, ReleaseReason::kIdle);
 }
 
 Task<> OwnershipManager::RunMaintenance() {
   while (true) {
     co_await SleepFor(owned_inodes_.empty() ? kIdleTimeout : kMaintenanceInterval);
     if (!host_.pipeline->GetFailure().ok()) continue;
-    std::vector<HostInodePointer> idle_inodes;
-    for (const auto& [id, inode] : owned_inodes_) {
-      if (!inode->is_in_transition && IsIdle(*inode)) idle_inodes.push_back(inode);
-      // The traffic replaces a half-open connection, over which no recall would arrive.
-      host_.leases.RenewAgeingLease(id);
-    }
-    for (const HostInodePointer& inode : idle_inodes) StartRelease(inode, ReleaseReason::kIdle);
+    // The traffic replaces a half-open connection, over which no recall would arrive.
+    for (const auto& [id, inode] : owned_inodes_) host_.leases.RenewAgeingLease(id);
+    ReleaseIdleInodes();
   }
 }
 

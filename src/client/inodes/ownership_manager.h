@@ -60,6 +60,7 @@ class OwnershipManager {
 
  private:
   bool IsIdle(const HostInode& inode) const;
+  void ReleaseIdleInodes();
   Task<> AdoptCommittedVersion(HostInodePointer inode);
   void EndOwnership(HostInode& inode);
   void FinishRelease(HostInode& inode);

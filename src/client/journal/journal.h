@@ -85,6 +85,8 @@ class Journal {
                                              Buffer payload, InodeId second_inode = {}) = 0;
   virtual Sequence GetNextSequence() const = 0;
 
+  // Waits until at most `max_unwritten_bytes` are being written, or the journal has failed.
+  virtual Task<> WaitForWrites(uint64_t max_unwritten_bytes) = 0;
   // Makes all earlier appends durable. Concurrent callers share the writes and syncs.
   virtual Task<Status> Sync() = 0;
   // The same for the appends up to the record `sequence`; returns at once if they are durable.

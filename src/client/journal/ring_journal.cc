@@ -197,6 +197,11 @@ void RingJournal::UpdateFreeSpace() {
   space_->SetFreeBytes(is_buffer_full ? 0 : limit - std::min(limit, projected_head));
 }
 
+Task<> RingJournal::WaitForWrites(uint64_t max_unwritten_bytes) {
+  while (error_.ok() && closed_position_ - written_.position > max_unwritten_bytes)
+    co_await progress_.Wait();
+}
+
 Task<Status> RingJournal::SyncThrough(Sequence sequence) {
   if (sequence <= confirmed_.sequence) return SyncToPosition(0);
   const auto record =

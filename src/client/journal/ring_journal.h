@@ -46,6 +46,7 @@ class RingJournal final : public Journal {
   }
 
   Task<Status> Sync() override { return SyncToPosition(head_.position); }
+  Task<> WaitForWrites(uint64_t max_unwritten_bytes) override;
   Task<Status> SyncThrough(Sequence sequence) override;
   Sequence GetSyncedSequence() const override { return confirmed_.sequence; }
   bool HasFailed() const override { return !error_.ok(); }

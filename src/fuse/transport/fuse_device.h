@@ -58,6 +58,8 @@ class FuseDevice {
 
   // Hints for lower latency. RecordRequest precedes each request whose caller awaits the reply.
   virtual void RecordRequest(uint64_t /*request_id*/, pid_t /*thread_id*/, size_t /*size*/) {}
+  // Follows the RecordRequest of a FLUSH.
+  virtual void RecordFlush() {}
   virtual void RecordReply() {}
 };
 

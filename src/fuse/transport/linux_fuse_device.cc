@@ -29,6 +29,7 @@ Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
 
 void LinuxFuseDevice::Detach() {
   relay_.Stop();
+  flush_sender_.Stop();
   read_threads_.Stop();
   notifier_threads_.Stop();
   access_threads_.Stop();
@@ -56,11 +57,15 @@ Future<> LinuxFuseDevice::RunOnReadThread(std::function<void()> read) {
 
 ssize_t LinuxFuseDevice::WriteMessage(std::span<const iovec> segments) {
   const auto& header = *static_cast<const fuse_out_header*>(segments.front().iov_base);
-  if (main_loop_.IsCurrent() && watcher_ &&
-      relay_.RelayReply(descriptor_, header.unique, segments)) {
-    return header.len;
-  }
+  if (main_loop_.IsCurrent() && watcher_ && DelegateReply(header, segments)) return header.len;
   return writev(descriptor_, segments.data(), static_cast<int>(segments.size()));
+}
+
+bool LinuxFuseDevice::DelegateReply(const fuse_out_header& header,
+                                    std::span<const iovec> segments) {
+  if (header.unique == flush_request_id_ && header.error == 0)
+    return flush_sender_.SendReply(descriptor_, header.unique);
+  return relay_.RelayReply(descriptor_, header.unique, segments);
 }
 
 Future<int> LinuxFuseDevice::SendNotifications(std::vector<FuseNotification> notifications) {
@@ -89,6 +94,9 @@ void LinuxFuseDevice::RecordRequest(uint64_t request_id, pid_t thread_id, size_t
   const TimePoint deadline = polling_.RecordRequest(now, size);
   delayed_polling_.CancelAll();
   LinuxEventLoop::GetCurrent().PollUntil(deadline);
+  const bool is_concurrent = std::exchange(last_thread_id_, thread_id) != thread_id;
+  concurrent_request_id_ =
+      is_concurrent && deadline > now ? std::optional(request_id) : std::nullopt;
   relay_.RecordRequest(request_id, thread_id,
                        deadline > now && thread_id != 0 && size <= ReplyRelay::kMaxMessageBytes);
 }

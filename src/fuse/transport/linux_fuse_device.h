@@ -1,9 +1,12 @@
 #pragma once
 
+#include <linux/fuse.h>
+
 #include <optional>
 
 #include "fuse/caller/linux_caller_inspector.h"
 #include "fuse/own_calls/linux_node_access.h"
+#include "fuse/transport/flush_reply_sender.h"
 #include "fuse/transport/fuse_device.h"
 #include "fuse/transport/isolated_thread_pool.h"
 #include "fuse/transport/job_monitor.h"
@@ -38,9 +41,13 @@ class LinuxFuseDevice final : public FuseDevice {
   NodeAccess& GetNodeAccess() override { return node_access_; }
   CallerInspector& GetCallerInspector() override { return caller_inspector_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
+  void RecordFlush() override { flush_request_id_ = concurrent_request_id_; }
   void RecordReply() override;
 
  private:
+  // Returns true if another thread writes the message.
+  bool DelegateReply(const fuse_out_header& header, std::span<const iovec> segments);
+
   const EventLoop& main_loop_ = EventLoop::GetCurrent();
   int descriptor_ = -1;
   FileDescriptor clone_;                      // For the threads that can block in the kernel.
@@ -48,6 +55,11 @@ class LinuxFuseDevice final : public FuseDevice {
   PollingPolicy polling_;
   TaskScope delayed_polling_;
   ReplyRelay relay_;
+  FlushReplySender flush_sender_;
+  pid_t last_thread_id_ = 0;
+  // The last request, if the loop is polling and the preceding one came from another thread.
+  std::optional<uint64_t> concurrent_request_id_;
+  std::optional<uint64_t> flush_request_id_;
   IsolatedThreadPool access_threads_{"fuse-access", 16};  // Detach ends its jobs.
   LinuxNodeAccess node_access_{access_threads_};
   LinuxCallerInspector caller_inspector_{access_threads_};

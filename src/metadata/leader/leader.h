@@ -21,6 +21,8 @@ class Leader {
  public:
   Leader(const ShardContext& context, SealedRun& sealed_run);
 
+  LeaseTable& leases() { return leases_; }
+
   template <typename Request>
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
     while (!is_started_) co_await started_.Wait();

@@ -16,6 +16,8 @@ constexpr Duration kIdleHostTimeout = 30min;
 constexpr size_t kMaxPendingGroupCount = 1024;
 constexpr size_t kMaxInterestCount = 500'000;
 constexpr size_t kMinHostInterestCount = 512;
+// A larger handover would delay the control messages of a slow link.
+constexpr size_t kMaxHandoverInterestCount = 65'536;
 constexpr int kGenerationCounterBits = 20;
 
 }  // namespace
@@ -45,9 +47,7 @@ LeaseTable::Change::~Change() {
 }
 
 Task<> LeaseTable::Change::AwaitRevocations() {
-  if (!groups_.empty() && GetTime() < table_.earlier_leases_expiry_) {
-    co_await SleepUntil(table_.earlier_leases_expiry_);
-  }
+  if (!groups_.empty()) co_await table_.inherited_.RevokeInterests(writer_, groups_);
   for (const InodeId group_id : groups_) {
     Group& group = table_.groups_.at(group_id);
     while (group.revoked_holders.size() > group.revoked_holders.count(writer_)) {
@@ -59,7 +59,7 @@ Task<> LeaseTable::Change::AwaitRevocations() {
 LeaseTable::LeaseTable(RpcEndpoint& endpoint, ShardId shard)
     : endpoint_(endpoint),
       shard_(shard),
-      earlier_leases_expiry_(GetTime() + kLeaderStartDelay + kLeaderLeaseDuration) {}
+      inherited_(endpoint, shard, GetTime() + kLeaderStartDelay + kLeaderLeaseDuration) {}
 
 void LeaseTable::EnableGrants(uint64_t log_index, uint32_t nonce) {
   last_generation_ =
@@ -116,6 +116,24 @@ bool LeaseTable::AddInterest(JournalId journal, InodeId group_id) {
   group.holders.try_emplace(journal);
   host.groups.insert(group_id);
   return true;
+}
+
+std::optional<HandOverLeasesRequest> LeaseTable::MakeHandover(uint64_t term) const {
+  HandOverLeasesRequest handover{.term = term};
+  inherited_.ExtendHandover(handover);
+  for (const auto& [journal, host] : hosts_) {
+    if (host.expiry <= GetTime()) continue;
+    for (const InodeId group_id : host.groups)
+      AddHeldInterest(journal, group_id, host.expiry, handover);
+    for (const auto& [group_id, serial] : host.pending_groups)
+      AddHeldInterest(journal, group_id, host.expiry, handover);
+  }
+  for (const NarrowInterest& interest : narrow_interests_)
+    AddHeldInterest(interest.journal, interest.group, interest.expiry, handover);
+  size_t interest_count = 0;
+  for (const auto& [journal, lease] : handover.leases) interest_count += lease.groups.size();
+  if (interest_count > kMaxHandoverInterestCount) return std::nullopt;
+  return handover;
 }
 
 Task<> LeaseTable::RevokeInterest(JournalId journal, InodeId group_id) {

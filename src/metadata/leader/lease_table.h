@@ -9,6 +9,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "metadata/leader/inherited_leases.h"
 #include "protocol/metadata.h"
 #include "rpc/endpoint.h"
 
@@ -45,6 +46,11 @@ class LeaseTable {
   // Returns whether the host, which was just granted a lease, may cache `group_id`.
   bool AddInterest(JournalId journal, InodeId group_id);
 
+  InheritedLeases& inherited() { return inherited_; }
+  // Lists all unexpired leases, or returns nullopt if they have too many interests. The leadership
+  // has ended, so no grant follows.
+  std::optional<HandOverLeasesRequest> MakeHandover(uint64_t term) const;
+
  private:
   struct Host {
     uint64_t generation = 0;
@@ -80,7 +86,7 @@ class LeaseTable {
 
   RpcEndpoint& endpoint_;
   const ShardId shard_;
-  const TimePoint earlier_leases_expiry_;
+  InheritedLeases inherited_;
   TimePoint next_idle_check_;
   uint64_t last_generation_ = 0;
   uint64_t last_invalidation_serial_ = 0;

@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "metadata/state/encoded_page.h"
+
 namespace hivefs::metadata {
 namespace {
 
@@ -44,33 +46,49 @@ Page ExpandRuns(const ExtentPage& runs) {
 }
 
 // Visits the pages of `segment` that end after `offset`, until `visitor` returns false.
-void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
-               absl::FunctionRef<bool(Page&)> visitor) {
+void ScanEncodedPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
+                      ShardStore::Visitor visitor) {
   offset = std::max(offset, segment.begin);
   if (offset >= segment.end) return;
-  tables.Scan<ExtentPage>(MakePageKey(inode, segment, offset + 1),
-                          MakePageKey(inode, segment, segment.end + 1),
-                          [&](std::string_view /*key*/, const ExtentPage& runs) {
-                            Page page = ExpandRuns(runs);
-                            return visitor(page);
-                          });
+  tables.ScanEncodedRows(MakePageKey(inode, segment, offset + 1),
+                         MakePageKey(inode, segment, segment.end + 1), visitor);
 }
 
-// Returns the page that spans [begin, end) if it was written recently, and otherwise no extents.
-// Pages do not overlap, so it is the first that ScanPages would visit from `begin`.
-Page FindBufferedPage(Tables& tables, InodeId inode, const Segment& segment, uint64_t begin,
-                      uint64_t end) {
-  Page page;
+void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
+               absl::FunctionRef<bool(Page&)> visitor) {
+  ScanEncodedPages(tables, inode, segment, offset,
+                   [&](std::string_view /*key*/, std::string_view value) {
+                     Page page = ExpandRuns(*Decode<ExtentPage>(value));
+                     return visitor(page);
+                   });
+}
+
+struct StoredPage {
+  uint64_t end;
+  std::string bytes;
+};
+
+// Returns the pages of `segment` that end after `begin`, up to the first that reaches `end`.
+std::vector<StoredPage> ReadPages(Tables& tables, InodeId inode, const Segment& segment,
+                                  uint64_t begin, uint64_t end) {
+  std::vector<StoredPage> pages;
+  const auto add_page = [&](std::string_view key, std::string_view value) {
+    pages.push_back({ParseKeyPart<uint64_t>(key, kThirdPartOffset), std::string(value)});
+    return pages.back().end < end;
+  };
+  // A cursor of the key-value store costs more than the rest of a small overwrite. Pages do not
+  // overlap, so a buffered page that spans [begin, end) is the only one that the cursor would find.
   tables.ScanBufferedRows(MakePageKey(inode, segment, end),
                           MakePageKey(inode, segment, segment.end + 1),
-                          [&](std::string_view /*key*/, std::string_view value) {
+                          [&](std::string_view key, std::string_view value) {
                             std::pair<uint64_t, ExtentRun> size_and_first_run;
                             Decoder(value).Read(size_and_first_run);
                             if (size_and_first_run.second.first.file_offset <= begin)
-                              page = ExpandRuns(*Decode<ExtentPage>(value));
+                              add_page(key, value);
                             return false;
                           });
-  return page;
+  if (pages.empty()) ScanEncodedPages(tables, inode, segment, begin, add_page);
+  return pages;
 }
 
 uint64_t GetRunEnd(const ExtentRun& run) {
@@ -104,8 +122,7 @@ size_t CountFirstPageExtents(std::span<const Extent> extents) {
   return count;
 }
 
-void WritePage(Tables& tables, InodeId inode, const Segment& segment,
-               std::span<const Extent> extents) {
+ExtentPage MergeRuns(std::span<const Extent> extents) {
   ExtentPage page;
   page.reserve(std::min(extents.size(), kMaxPageRunCount));
   for (const Extent& extent : extents) {
@@ -115,7 +132,12 @@ void WritePage(Tables& tables, InodeId inode, const Segment& segment,
       page.emplace_back().first = extent;
     }
   }
-  tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
+  return page;
+}
+
+void WritePage(Tables& tables, InodeId inode, const Segment& segment,
+               std::span<const Extent> extents) {
+  tables.Put(MakePageKey(inode, segment, extents.back().GetEnd()), MergeRuns(extents));
 }
 
 void WritePages(Tables& tables, InodeId inode, const Segment& segment,
@@ -153,6 +175,30 @@ void SpliceExtents(Tables& tables, Inode& inode, Page& extents, uint64_t begin, 
   extents.insert(extents.erase(first, last), inserted.begin(), inserted.end());
 }
 
+// Applies [begin, end) of `update` to `stored` without decoding its other extents. Returns false,
+// with no change, unless the result is certain to be one page with the same key.
+bool SpliceStoredPage(Tables& tables, Inode& inode, const Segment& segment,
+                      const StoredPage& stored, uint64_t begin, uint64_t end,
+                      const RangeUpdate& update) {
+  if (end >= stored.end) return false;
+  const std::optional<EncodedExtentPage> page = EncodedExtentPage::Parse(stored.bytes);
+  // An update in the middle of an extent also splits it.
+  if (!page || page->GetExtentCount() + update.extents.size() + 1 > kMaxPageRunCount) return false;
+  // The neighbours are included, because they may form a run with the new extents.
+  const size_t begin_index = std::max<size_t>(page->CountExtentsBefore(begin), 2) - 2;
+  size_t end_index = begin_index;
+  Page extents;
+  extents.reserve(update.extents.size() + 4);
+  while (end_index < page->GetExtentCount() &&
+         (extents.empty() || extents.back().file_offset < end)) {
+    extents.push_back(page->DecodeExtent(end_index++));
+  }
+  SpliceExtents(tables, inode, extents, begin, end, update.extents);
+  const std::string key = MakePageKey(inode.id, segment, stored.end);
+  tables.PutEncoded(key, page->ReplaceExtents(begin_index, end_index, MergeRuns(extents)));
+  return true;
+}
+
 // Consecutive pages of one segment, which stay decoded while the ascending ranges of a write fall
 // into them. The result is the same as if each range had read and written its pages.
 class PageWindow {
@@ -167,7 +213,12 @@ class PageWindow {
     const uint64_t offset = std::max(std::max<uint64_t>(begin, 1) - 1, segment.begin);
     if (pages_.empty() || segment.begin != segment_.begin || offset < offset_ ||
         GetPageEnd(pages_.back()) < end) {
-      LoadPages(segment, offset, end);
+      Flush();
+      const std::vector<StoredPage> stored = ReadPages(tables_, inode_.id, segment, offset, end);
+      if (stored.size() == 1 &&
+          SpliceStoredPage(tables_, inode_, segment, stored.front(), begin, end, update))
+        return;
+      LoadPages(segment, offset, stored);
     }
     const auto first = std::ranges::upper_bound(pages_, offset, {}, GetPageEnd);
     auto last = std::ranges::lower_bound(first, pages_.end(), end, {}, GetPageEnd);
@@ -200,20 +251,12 @@ class PageWindow {
  private:
   static uint64_t GetPageEnd(const Page& page) { return page.back().GetEnd(); }
 
-  void LoadPages(const Segment& segment, uint64_t offset, uint64_t end) {
-    Flush();
+  void LoadPages(const Segment& segment, uint64_t offset, const std::vector<StoredPage>& stored) {
     segment_ = segment;
     offset_ = offset;
-    const auto add_page = [&](Page& page) {
-      stored_ends_.push_back(GetPageEnd(page));
-      pages_.push_back(std::move(page));
-      return stored_ends_.back() < end;
-    };
-    // A cursor of the key-value store costs more than the rest of a small overwrite.
-    if (Page page = FindBufferedPage(tables_, inode_.id, segment, offset, end); !page.empty()) {
-      add_page(page);
-    } else {
-      ScanPages(tables_, inode_.id, segment, offset, add_page);
+    for (const StoredPage& page : stored) {
+      stored_ends_.push_back(page.end);
+      pages_.push_back(ExpandRuns(*Decode<ExtentPage>(page.bytes)));
     }
   }
 

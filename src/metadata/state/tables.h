@@ -49,8 +49,11 @@ class Tables {
   }
   template <typename Value>
   void Put(std::string_view key, const Value& value) {
+    PutEncoded(key, EncodeToString(value));
+  }
+  void PutEncoded(std::string_view key, std::string value) {
     PrepareWrite(key, /*is_deletion=*/false);
-    store_.Put(key, EncodeToString(value));
+    store_.Put(key, std::move(value));
   }
   // For a short-lived row. `key` must be absent.
   template <typename Value>
@@ -71,6 +74,9 @@ class Tables {
     store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
       return visitor(key, *Decode<Value>(value));
     });
+  }
+  void ScanEncodedRows(std::string_view begin, std::string_view end, ShardStore::Visitor visitor) {
+    store_.Scan(begin, end, visitor);
   }
   void ScanBufferedRows(std::string_view begin, std::string_view end, ShardStore::Visitor visitor) {
     store_.ScanBufferedRows(begin, end, visitor);

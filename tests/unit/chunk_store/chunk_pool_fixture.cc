@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/request_metrics.h"
 #include "chunking/hash.h"
 #include "control/node_requests.h"
 #include "control/pool_layout.h"
@@ -179,6 +180,13 @@ void ChunkPoolTest::ExpectReadable(const TestChunks& chunks) {
     ASSERT_OK(results[index]) << "chunk " << index;
     ASSERT_TRUE(*results[index] == chunks[index].bytes) << "chunk " << index;
   }
+}
+
+uint64_t ChunkPoolTest::CountRequests(Method method) {
+  uint64_t request_count = 0;
+  for (const auto& count : RegisterRequestMetrics(RequestProtocol::kRpc, method.name).bucket_counts)
+    request_count += count;
+  return request_count;
 }
 
 void ChunkPoolTest::SealEpoch() {

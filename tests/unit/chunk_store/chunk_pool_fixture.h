@@ -64,6 +64,8 @@ class ChunkPoolTest : public SimulationTest {
   void RunEpochs(int count);
   ChunkIndexEntry LookUpEntry(const EncodedChunk& chunk);
 
+  // The requests of `method` that the nodes of all tests have answered so far.
+  static uint64_t CountRequests(Method method);
   ChunkNodeStatistics GetNodeStatistics(size_t index);
   void SettleNodes(bool scrubs = false);
   std::optional<ChunkCopy> LocateCopy(size_t index, const EncodedChunk& chunk);

@@ -1,5 +1,6 @@
 // Work on many files or by many waiters must not cost a round trip or a log entry for each pair.
 
+#include "protocol/metadata_admin.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -98,6 +99,25 @@ TEST_F(SerialCostTest, ALockHandoffTakesNoEntryOfTheOtherWaiters) {
   CommitFile(1, "/after", "");
   // The first attempt, the grant and the unlock.
   EXPECT_LE(GetInode(1, "/after").version - start_version, 4 * kWaiterCount);
+}
+
+TEST_F(SerialCostTest, ClosedFilesAreReleasedWithTheFirstIdleOne) {
+  const auto is_owned = [&](const std::string& path) {
+    const InodeId id = RunOnHost(0, [&](auto& mount) { return mount.ResolvePath(path); }).inode;
+    const ShardId shard = cluster_.router().GetShardMap()->GetMetadataShard(id).id;
+    const InspectInodesReply reply =
+        TakeValue(Await(cluster_.router().Call(shard, InspectInodesRequest{{id}})));
+    return reply.inodes.front().owner.journal != JournalId{};
+  };
+  simulator_.fabric().latency() = {.minimum = 100us, .maximum = 100us};
+  CommitFile(0, "/first", "1");
+  simulator_.RunFor(700ms);
+  CommitFile(0, "/second", "2");
+  OpenPath(0, "/open");
+  EXPECT_TRUE(is_owned("/first"));
+  while (is_owned("/first")) simulator_.RunFor(10ms);
+  EXPECT_FALSE(is_owned("/second"));
+  EXPECT_TRUE(is_owned("/open"));
 }
 
 }  // namespace

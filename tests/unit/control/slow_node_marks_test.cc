@@ -41,6 +41,22 @@ TEST_F(SlowNodeMarksTest, AMarkNeedsTwoSecondsAndLastsTwiceAsLongAtEachRecurrenc
   }
 }
 
+TEST_F(SlowNodeMarksTest, NodesThatBlockUploadsGetOneShortMarkInAMinute) {
+  constexpr ProbeVerdict kBlocking{.is_slow = true, .blocks_uploads = true};
+  RunRounds(500ms, 4, kBlocking);
+  EXPECT_EQ(CountMarks(), 3);
+  RunRounds(3s);
+  EXPECT_EQ(CountMarks(), 0);
+  RunRounds(500ms, 1, kBlocking);
+  EXPECT_EQ(CountMarks(), 0);
+  RunRounds(1min);
+  RunRounds(500ms, 1, kBlocking);
+  EXPECT_EQ(CountMarks(), 1);
+  RunRounds(1500ms, 1, {.is_slow = true});
+  RunRounds(29s);
+  EXPECT_EQ(CountMarks(), 1);
+}
+
 TEST_F(SlowNodeMarksTest, AtMostAThirdOfTheNodesAreMarked) {
   RunRounds(5s, 4, {.is_slow = true});
   EXPECT_EQ(CountMarks(), 3);

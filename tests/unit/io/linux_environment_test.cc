@@ -1,6 +1,7 @@
 #include <csignal>
 #include <latch>
 
+#include "io/linux_event_loop.h"
 #include "unit/io/linux_test.h"
 
 namespace hivefs {
@@ -29,6 +30,19 @@ TEST_F(LinuxEnvironmentTest, NoWakeupIsLostBetweenThreads) {
       environment.GetLoops()[1]->Post([=] { promise.SetValue(index); });
       EXPECT_EQ(co_await promise.GetFuture(), index);
       EXPECT_EQ(co_await environment.RunOnWorker([=] { return index; }), index);
+    }
+  });
+}
+
+// Each blocked iteration makes the next wakeups use the timer.
+TEST_F(LinuxEnvironmentTest, NoWakeupIsLostAfterALateOne) {
+  RunOnLinux({}, [](Environment& environment) -> Task<> {
+    LinuxEventLoop& loop = LinuxEventLoop::GetCurrent();
+    for (int index = 0; index < 500; ++index) {
+      const Promise<int> promise;
+      environment.PostWork([=, &loop] { loop.PostBeforeSleep([=] { promise.SetValue(index); }); });
+      if (index % 50 == 0) usleep(5000);
+      EXPECT_EQ(co_await promise.GetFuture(), index);
     }
   });
 }

@@ -1,5 +1,7 @@
 #include <random>
 
+#include "base/checksum.h"
+#include "metadata/state/encoded_page.h"
 #include "unit/metadata/shard_state_fixture.h"
 
 namespace hivefs::metadata {
@@ -103,6 +105,57 @@ TEST_F(FileMapTest, RangesOfOneWriteGiveTheSamePagesAsSeparateWrites) {
               GetInode(file_).attributes.mapped_bytes);
   }
   EXPECT_GT(list_pages(file_).size(), 10);
+}
+
+// Replicas of release 0.3.0 decode each page that they change, and must get the same rows.
+TEST_F(FileMapTest, SmallOverwritesGiveThePagesOfTheDecodingRelease) {
+  Write(MakeWrite(file_, 0, 500, 8, 0));
+  std::mt19937 random(1);
+  std::string rows;
+  for (int index = 0; index < 3000; ++index) {
+    // Few distinct chunks, so that new extents form runs with their neighbours.
+    const uint32_t size = 1 << (random() % 4);
+    const uint64_t offset = random() % 3900 / size * size;
+    const uint32_t extent_count = 1 + (random() % 2);
+    const uint32_t chunk_count = index < 2000 ? 1000 : 3;
+    WriteOperation write = MakeWrite(file_, offset, extent_count, size, random() % chunk_count);
+    if (random() % 16 == 0) write.ranges[0].extents.clear();
+    Write(write);
+    if (index % 100 != 99) continue;
+    ASSERT_NO_FATAL_FAILURE(CheckMap());
+    const std::string prefix = MakeKey(kExtentTag, file_);
+    tables_.ScanEncodedRows(prefix, GetPrefixEnd(prefix),
+                            [&](std::string_view key, std::string_view value) {
+                              rows.append(key.substr(kThirdPartOffset)).append(value);
+                              return true;
+                            });
+  }
+  EXPECT_EQ(ComputeCrc32c(rows), 1716054752);
+}
+
+TEST(EncodedExtentPageTest, AgreesWithTheCodecForVarintsOfEveryLength) {
+  ExtentPage page;
+  for (uint32_t shift = 0; shift < 62; ++shift) {
+    const uint32_t size = 1U << (shift % 32);
+    page.push_back({{uint64_t{1} << shift, size, MakeHash(shift), size - 1, size}});
+  }
+  const std::string bytes = EncodeToString(page);
+  const std::optional<EncodedExtentPage> encoded = EncodedExtentPage::Parse(bytes);
+  if (!encoded) FAIL() << "the page is not parsed";
+  ASSERT_EQ(encoded->GetExtentCount(), page.size());
+  for (size_t index = 0; index < page.size(); ++index) {
+    EXPECT_EQ(encoded->DecodeExtent(index), page[index].first);
+    EXPECT_EQ(encoded->CountExtentsBefore(page[index].first.file_offset), index);
+    ExtentPage expected = page;
+    expected[index] = page.back();
+    expected.insert(expected.begin() + static_cast<ptrdiff_t>(index), page[page.size() - 2]);
+    EXPECT_EQ(encoded->ReplaceExtents(index, index + 1, std::span(page).last(2)),
+              EncodeToString(expected));
+  }
+  for (const uint32_t count : {2, 129}) {
+    page[30].count = count;
+    EXPECT_FALSE(EncodedExtentPage::Parse(EncodeToString(page)));
+  }
 }
 
 TEST_F(FileMapTest, InlineMapMatchesModel) { RunRandomOperations(800, 2, 30); }

@@ -37,6 +37,23 @@ TEST_F(LeaseTableTest, NewLeaderWaitsForEarlierLeases) {
   EXPECT_EQ(TimeChange(kWriter), 0s);
 }
 
+TEST_F(LeaseTableTest, HandoverListsInterestsAndUnacknowledgedInvalidations) {
+  EXPECT_GE(table_.MakeHandover(1)->unknown_remaining_us * 1us, kLeaseDuration);
+  CacheGroup();
+  constexpr InodeId kRevokedGroup{6};
+  const InodeId narrow_group = GetNarrowGroup(InodeId{7});
+  ASSERT_TRUE(table_.AddInterest(kReader, kRevokedGroup));
+  ASSERT_TRUE(table_.AddInterest(kReader, narrow_group));
+  const LeaseTable::Change change(table_, kWriter, {kRevokedGroup});
+  simulator_.RunFor(100ms);
+  const HandOverLeasesRequest handover = *table_.MakeHandover(1);
+  EXPECT_EQ(handover.unknown_remaining_us, 0);
+  EXPECT_EQ(handover.leases.at(kReader).groups, (std::vector{kGroup, kRevokedGroup, narrow_group}));
+  EXPECT_GE(handover.leases.at(kReader).remaining_us * 1us, kLeaseDuration - 100ms);
+  simulator_.RunFor(kLeaseDuration);
+  EXPECT_TRUE(table_.MakeHandover(1)->leases.empty());
+}
+
 TEST_F(LeaseTableTest, HostDoesNotWaitForItself) {
   CacheGroup();
   EXPECT_EQ(TimeChange(kReader), 0s);

@@ -41,5 +41,15 @@ TEST_F(RaftPeerDelaysTest, NoPeerIsLateIfOverAThirdAre) {
   EXPECT_TRUE(IsLateAtAge(1, 1s));
 }
 
+TEST_F(RaftPeerDelaysTest, LatePeersAreReportedForTwoSecondsUnlessTheyAreOverAThird) {
+  IsLateAtAge(1, 1s);
+  now_ += 1500ms;
+  IsLateAtAge(2, 1s);
+  EXPECT_EQ(delays_.ListRecentlyLatePeers(kPeerCount, now_), std::set({NodeId{1}, NodeId{2}}));
+  IsLateAtAge(3, 1s);
+  EXPECT_TRUE(delays_.ListRecentlyLatePeers(kPeerCount, now_).empty());
+  EXPECT_EQ(delays_.ListRecentlyLatePeers(kPeerCount, now_ + 1s), std::set({NodeId{2}, NodeId{3}}));
+}
+
 }  // namespace
 }  // namespace hivefs
