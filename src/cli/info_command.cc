@@ -82,7 +82,7 @@ std::string FormatReport(const std::string& path, const FileReport& report) {
 }
 
 Task<Status> PrintFileReport(ShardRouter& router, const InfoArguments& arguments) {
-  const std::string path = ConvertToPoolPath(arguments.path);
+  const std::string path = HIVEFS_CO_TRY(co_await ResolvePoolPath(router, arguments.path));
   const Result<FileReport> report =
       co_await CollectFileReport(router, path, arguments.offset.value_or(0),
                                  arguments.max_extent_count, GetTime() + kCommandTimeout);

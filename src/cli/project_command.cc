@@ -82,7 +82,7 @@ Task<Status> RunProjectCreate(ShardRouter& router, const ProjectArguments& argum
   const ProjectChange settings = HIVEFS_CO_TRY(ParseProjectChange(arguments));
   const auto schedule = HIVEFS_CO_TRY(ParseScheduleChange(arguments));
   HIVEFS_CO_TRY(co_await RequireProjectLevels(router));
-  const std::string path = ConvertToPoolPath(arguments.path);
+  const std::string path = HIVEFS_CO_TRY(co_await ResolvePoolPath(router, arguments.path));
   const ProjectInfo project = HIVEFS_CO_TRY(
       co_await CreateProject(router, arguments.name, path, settings, GetTime() + kCommandTimeout));
   HIVEFS_CO_TRY(co_await ApplyScheduleChange(router, project.id, schedule));

@@ -136,6 +136,7 @@ HostStatus Filesystem::GetHostStatus() {
                     .write_error = host_->context.pipeline->GetFailure().message(),
                     .has_unreported_loss = host_->context.pipeline->journal().HasLostChanges()};
   status.stop_timeout_ms = host_->context.options.stop_timeout / 1ms;
+  status.pool = host_->context.router->GetShardMap()->pool;
   host_->context.pipeline->FillStatus(status);
   host_->context.contents.FillStatus(status);
   return status;

@@ -57,6 +57,7 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
                names_,
                page_prefetcher_,
                files_} {
+  filesystem.GetKernelInodeTable().SkipNodeIds(context_.skipped_node_id_count);
   files_.direct_io_mode().is_synchronous =
       options_.position_advance == PositionAdvance::kIfSynchronous;
   if (options_.position_advance == PositionAdvance::kWithoutDirectFlag) {

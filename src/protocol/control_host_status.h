@@ -26,6 +26,8 @@ struct HostStatus {
   bool has_unreported_loss = false;  // Changes are lost, and no operator has acknowledged that.
   Extension<uint64_t> stop_timeout_ms;
   Extension<std::string> journal_read_error;  // While the journal's disk fails to read a chunk.
+  Extension<PoolId> pool;
+  Extension<bool> is_snapshot_mount;
 };
 
 // From a node to a mounted host (ShardId 0).

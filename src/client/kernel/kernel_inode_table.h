@@ -16,6 +16,9 @@ class KernelInodeTable {
   // No inode number and no id from this table has this value.
   static constexpr KernelNodeId kReservedNode{uint64_t{1} << 63};
 
+  // Precedes the first replacement of a node. See SessionContext::skipped_node_id_count.
+  void SkipNodeIds(uint64_t count) { last_replacement_.value += count; }
+
   InodeId GetInode(KernelNodeId node) const;
   // Returns the node that a reply must name for `inode`.
   KernelNodeId GetCurrentNode(InodeId inode) const;

@@ -85,7 +85,9 @@ HostStatus SnapshotHost::GetHostStatus() const {
   return {.read_bytes = registry_.read_bytes,
           .downloaded_bytes = chunks_.GetDownloadedBytes(),
           .operation_count = operation_count,
-          .is_read_only = true};
+          .is_read_only = true,
+          .pool = router_->GetShardMap()->pool,
+          .is_snapshot_mount = true};
 }
 
 }  // namespace hivefs

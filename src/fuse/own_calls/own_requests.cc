@@ -24,8 +24,10 @@ bool IsOwnRequest(const FuseRequest& request) {
 bool IsOwnLookup(const FuseRequest& request, const std::string& name) {
   const bool names_directory =
       request.inode() == kRootInode && name == NodeAccess::GetDirectoryName();
-  return (names_directory || request.node() == KernelInodeTable::kReservedNode) &&
-         IsOwnRequest(request);
+  // No other caller passes the permission check of the directory. But overlayfs can get one of its
+  // entries for a file handle, and revalidates that entry in each of its callers.
+  return request.node() == KernelInodeTable::kReservedNode ||
+         (names_directory && IsOwnRequest(request));
 }
 
 // No entry may be cached, so each call causes a lookup, and other processes cannot use the names.
@@ -34,7 +36,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
     co_return request.ReplyEntry(EntryReply{GetDirectoryAttributes(request)});
   }
   const std::string entry_name = name;
-  const bool lowers_size = std::erase(name, NodeAccess::kLoweringMark) > 0;
+  const bool lowers_size = std::erase(name, NodeAccess::kLoweringMark) > 0 && IsOwnRequest(request);
   KernelNodeId node;
   if (!absl::SimpleAtoi(name, &node.value)) co_return Status::FromErrno(ENOENT);
   const KernelInodeTable& nodes = request.filesystem().GetKernelInodeTable();

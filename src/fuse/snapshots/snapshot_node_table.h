@@ -31,6 +31,9 @@ class SnapshotNodeTable {
     uint64_t lookup_count = 0;
   };
 
+  explicit SnapshotNodeTable(uint64_t skipped_id_count = 0)
+      : last_node_{kFirstTableNode + skipped_id_count} {}
+
   static bool IsSnapshotNode(KernelNodeId node) { return node.value >= kFirstListNode; }
   // The directory that lists the snapshots of a project, or of the pool, has no entry in this
   // table.
@@ -81,7 +84,7 @@ class SnapshotNodeTable {
 
   absl::flat_hash_map<KernelNodeId, Node> nodes_;
   absl::flat_hash_map<NodeKey, KernelNodeId> node_ids_;
-  KernelNodeId last_node_{kFirstTableNode};
+  KernelNodeId last_node_;
 };
 
 }  // namespace hivefs

@@ -20,7 +20,11 @@ struct SessionContext {
   WriteIntake& write_intake;
   SnapshotReader& snapshots;
   HandleUsers handle_users;
-  SnapshotNodeTable snapshot_nodes;
+  // A file handle contains a node id, and outlasts the mount. So the ids that are no inode numbers
+  // start from the time in microseconds, and an old handle cannot name another file.
+  const uint64_t skipped_node_id_count = environment.GetWallTime().seconds * std::micro::den +
+                                         environment.GetWallTime().nanoseconds / 1000;
+  SnapshotNodeTable snapshot_nodes{skipped_node_id_count};
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 
