@@ -5,7 +5,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_C_COMPILER clang-19)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(hivefs VERSION 0.4.0 LANGUAGES C CXX ASM)
+project(hivefs VERSION 0.4.1 LANGUAGES C CXX ASM)
 
 set(HIVEFS_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 if(NOT CMAKE_BUILD_TYPE)

@@ -60,6 +60,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1620](decisions/1620-when-shards-split.md) When chunk shards split
 - [1660](decisions/1660-one-leader-sets-the-pace.md) One leader sets the pace
 - [1661](decisions/1661-late-followers.md) Late followers
+- [1920](decisions/1920-two-slow-links.md) Two slow links, and an early mark
 
 ### Chunks and their storage
 
@@ -139,6 +140,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1382](decisions/1382-acquiring-ahead.md) Acquiring private inodes ahead of a run of changes
 - [1383](decisions/1383-costs-that-grow-with-a-count.md) Lock waiters, and a listing of growing files
 - [1682](decisions/1682-overwrite-pages.md) Overwrites without delta rows
+- [1921](decisions/1921-lease-handover.md) A leadership transfer hands over its leases
 
 ### Snapshots, mirrors and projects
 
@@ -165,6 +167,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [259](decisions/259-evicted-owners-reads.md) An evicted owner read the next owner's version
 - [276](decisions/276-readers-of-a-discarded-version.md) Readers of a discarded version
 - [1441](decisions/1441-one-journal-sync.md) One journal sync, as one job
+- [1962](decisions/1962-fsync-on-busy-cores.md) A timer wakes the loop after a sync on busy cores
 
 ### The host's write and read paths
 
@@ -186,6 +189,8 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1700](decisions/1700-limit-of-cached-writers.md) The limit of cached writers, and the ways past it that failed
 - [1702](decisions/1702-polling-for-cached-writers.md) Polling only shortly before the next cached write
 - [1721](decisions/1721-disk-cache.md) A chunk cache with no state to recover
+- [1940](decisions/1940-reads-off-the-main-loop.md) Reads that do not saturate the mount's main loop
+- [1960](decisions/1960-where-a-cached-write-waits.md) Where the main job loses against the null server
 
 ### FUSE and the kernel's caches
 
@@ -232,6 +237,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1062](decisions/1062-classes-of-name-coherence.md) Name coherence as classes that own their state
 - [1360](decisions/1360-untracked-readers.md) Untracked readers, and the direct sole writer
 - [1703](decisions/1703-size-of-the-kernel-boundary.md) No mechanism of the kernel boundary could be deleted
+- [1963](decisions/1963-flush-replies.md) A spinning thread for the replies to `FLUSH`
 
 ### Performance
 
@@ -247,6 +253,10 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1510](decisions/1510-idle-machine-figures.md) Figures against 0.3.0 on an idle machine
 - [1681](decisions/1681-three-node-cost.md) Why three nodes cost more on 32 idle cores
 - [1683](decisions/1683-inline-tmpfs-io.md) Small tmpfs transfers on the loop, and what remains of the nodes' cost
+- [1941](decisions/1941-cost-of-mixed-data.md) The nodes' cost with duplicates, and what did not lower it
+- [1961](decisions/1961-saturated-loops.md) A saturated loop keeps its thread
+- [2061](decisions/2061-comparison-with-peers.md) The comparison with other filesystems
+- [2070](decisions/2070-final-figures-of-0.4.0.md) The final figures of 0.4.0, against 0.3.0 and the baseline
 
 ### Scale
 
@@ -257,6 +267,8 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [164](decisions/164-large-pool-batches.md) Duplicates on 24 nodes
 - [1800](decisions/1800-scale-on-one-machine.md) Scale on one machine
 - [1810](decisions/1810-figures-of-0.4.0.md) Figures against 0.3.0 and at scale on an idle machine
+- [2040](decisions/2040-scale-on-separate-machines.md) Scale on separate machines
+- [2041](decisions/2041-unbounded-repair-queues.md) Unbounded repair queues stop a saturated pool (open)
 
 ### Testing
 
@@ -285,6 +297,8 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1142](decisions/1142-evidence-for-the-remaining-limits.md) The evidence for the limits that remain
 - [1210](decisions/1210-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
 - [1503](decisions/1503-export-of-an-interrupted-call.md) The audit rejected the export of an interrupted call (no bug)
+- [2063](decisions/2063-past-test-runs.md) Test runs up to release 0.4.0
+- [2080](decisions/2080-what-0.4.1-kept.md) What 0.4.1 kept of the work after 0.4.0
 
 ### Operation
 
@@ -662,5 +676,12 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1611](bugs/1611-discarded-nodes-replaced-a-kept-shard.md) `confirm-disk` discarded a vote floor, so an empty log replaced intact replicas
 - [1701](bugs/1701-delayed-uploads-stalled-duplicates.md) One new chunk stalled a stream of duplicates
 - [1801](bugs/1801-mirror-finds.md) A stalled mirror run gave an old name to a later tree
-- [1803](bugs/1803-zeros-after-a-remote-truncation.md) A read returned zeros after another host had truncated and rewritten the file (open)
+- [1803](bugs/1803-zeros-after-a-remote-truncation.md) A read returned zeros after another host had truncated and rewritten the file
 - [1802](bugs/1802-link-count-under-a-removed-name.md) The audit saw a link count of 1 under a name that was being removed (no bug)
+- [1900](bugs/1900-reused-node-ids-in-file-handles.md) A file handle from an earlier mount opened another file
+- [1902](bugs/1902-zeros-after-a-throttled-write.md) `sendfile` returned zeros after a throttled write
+- [1903](bugs/1903-zeros-after-two-remote-growths.md) A read returned zeros after another host had extended the file twice
+- [1904](bugs/1904-two-failures-of-fresh-kernel-seeds.md) A crash at the addition of a disk, and a pool that never settled
+- [2001](bugs/2001-paths-that-selected-another-tree.md) A command's path selected another tree
+- [2062](bugs/2062-upload-without-credits-starved.md) An upload without credits was starved
+- [2064](bugs/2064-surplus-copy-after-a-substitution.md) A member that returned to its position kept a surplus copy

@@ -77,6 +77,34 @@ would be cheap (it multiplies the chunks by 2.5 to 5).
 
 ## Cost
 
-[Performance](../../docs/reference/performance.md#stored-bytes) has the result. Its runs compare with 0.1.0, so they include all other
+[The tables below](#the-measured-sizes-and-costs) have the result. Their runs compare with 0.1.0, so they include all other
 changes since. Hosts run the same compression code, yet their CPU time for writes is 4 to 8% higher; it is also 6% higher on incompressible data.
 The benchmark's first full run failed on both versions, because `diff` reports equal device files as different.
+
+## The measured sizes and costs
+
+Sizes are MB in one replica of a settled pool. The second corpus, on which nothing was tuned, has
+`--roles database render ruby --toolchains gfortran-11 gfortran-12 clang-16 clang-19`.
+
+| Data | Without holes | Distinct | Stored by 0.1.0 | Stored | Share | Target | Share with 16 KiB chunks |
+|---|---|---|---|---|---|---|---|
+| Images | 6,684 | 1,623 | 626 | 488 | **0.78** | 0.5 | 0.61 |
+| Images, second corpus | 4,874 | 1,360 | 551 | 430 | **0.78** | 0.5 | 0.65 |
+| Toolchains | 2,906 | 1,086 | 522 | 376 | 0.72 | 0.75 | |
+| Toolchains, second corpus | 2,798 | 1,039 | 508 | 366 | 0.72 | 0.75 | 0.73 |
+| Random 4 KiB writes to a clone | 13.4 | 13.4 | 169 | 13.4 | 0.08 | 0.12 | |
+
+The costs are from three alternating runs, for each GB without holes. The last three rows are those of
+`main_job.py --size 1536MiB`, until the commit.
+
+| Work | GB/s, 0.1.0 | GB/s, level 3 | Host CPU s/GB, 0.1.0 and level 3 | Node CPU s/GB, 0.1.0 and level 3 |
+|---|---|---|---|---|
+| Write images | 2.12 (1.33–2.25) | 1.83 (1.76–1.98) | 1.44, 1.55 | 1.10, 2.52 |
+| Write them again | 2.49 (2.47–2.70) | 2.78 (2.50–2.86) | 1.04, 1.01 | 0.36, 0.47 |
+| Read and compare them | 1.04 (0.65–1.07) | 0.93 (0.92–0.99) | 3.01, 3.38 | 0.68, 0.51 |
+| Write toolchains | 0.51 (0.50–0.54) | 0.46 (0.45–0.48) | 3.56, 3.80 | 2.43, 5.56 |
+| Write them again | 0.62 (0.61–0.67) | 0.56 (0.56–0.60) | 2.42, 2.65 | 0.73, 0.83 |
+| Read and compare them | 0.97 (0.93–1.02) | 0.78 (0.77–0.82) | 2.52, 3.27 | 1.06, 0.96 |
+| `write-0` | 2.33 (2.32–2.34) | 2.29 (2.19–2.32) | 2.53, 2.70 | 7.69, 7.92 |
+| `write-100` | 8.32 (8.17–8.46) | 8.18 (7.65–8.32) | 1.05, 1.08 | 0.19, 0.20 |
+| `frames` | 0.45 (0.45–0.48) | 0.49 (0.47–0.51) | 3.22, 3.22 | 6.62, 6.71 |
