@@ -1,10 +1,11 @@
 #pragma once
 
 // A feature level names the messages, log entries and stored formats of one release. A program
-// supports its own level and the preceding one, and uses only what the pool's levels permit
+// supports all levels up to its own, and uses only what the pool's levels permit
 // (docs/development/formats/evolution.md).
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -14,12 +15,14 @@ namespace hivefs {
 using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kLevel0 = 0;
 inline constexpr FeatureLevel kLevel1 = 1;
-inline constexpr FeatureLevel kNewestLevel = kLevel1;
+inline constexpr FeatureLevel kLevel2 = 2;
+inline constexpr FeatureLevel kNewestLevel = kLevel2;
 
 // Returns the first release that supports `level` and can join a rolling upgrade.
 constexpr std::string_view GetReleaseName(FeatureLevel level) {
   if (level > kNewestLevel) return "a later release";
-  return level == kLevel0 ? "0.3.0" : "0.4.0";
+  constexpr std::array<std::string_view, kNewestLevel + 1> kReleaseNames{"0.3.0", "0.4.0", "0.4.1"};
+  return kReleaseNames[level];
 }
 
 struct FeatureLevels {

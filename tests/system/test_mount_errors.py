@@ -11,10 +11,11 @@ import pytest
 
 from harness.commands import run_hivefs, wait_until
 from harness.files import MIB, generate_bytes, hash_file, write_file
+from harness.releases import NEWEST_LEVEL
 
 FRAME_HEADER = struct.Struct("<IIIIQ")  # docs/development/formats/wire.md
 WIRE_VERSION = 3
-HELLO_PAYLOAD = bytes([1, 1])  # One field: feature level 1.
+HELLO_PAYLOAD = bytes([1, NEWEST_LEVEL])  # One field: the feature level.
 HELLO_FRAME = FRAME_HEADER.pack(0x45564948, len(HELLO_PAYLOAD), WIRE_VERSION, 0, 0) + HELLO_PAYLOAD
 REQUEST_FRAME_TYPE = 2
 

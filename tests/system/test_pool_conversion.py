@@ -4,7 +4,7 @@ import pytest
 
 from harness.commands import HIVEFS
 from harness.files import MIB, generate_bytes, hash_file, write_file
-from harness.releases import start_previous_cluster
+from harness.releases import NEWEST_LEVEL, start_previous_cluster
 from test_erasure_coding import (
     assert_files_read_on_a_new_mount,
     list_first_records,
@@ -67,7 +67,7 @@ def test_mounts_and_journals_of_the_previous_release_work_in_a_converted_pool(st
     cluster.wait_until_healthy(ignored_codes=("host_offline", "upgrade_unfinished"))
     cluster.run_admin("upgrade", "finish")
     set_code(cluster, "4+2")
-    assert cluster.get_levels() == (1, 0)
+    assert cluster.get_levels() == (NEWEST_LEVEL, 0)
 
     cluster.start("host-0")
     hashes |= write_files(cluster, "after", 2, 8 * MIB)

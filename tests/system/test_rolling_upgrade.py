@@ -12,11 +12,18 @@ import pytest
 
 from harness.commands import HIVEFS, REPOSITORY, run_command, wait_until
 from harness.files import KIB, generate_bytes, write_file
-from harness.releases import PREVIOUS_HIVEFS, read_stamp_version, start_previous_cluster
+from harness.releases import (
+    NEWEST_LEVEL,
+    NEWEST_STAMP_VERSION,
+    PREVIOUS_HIVEFS,
+    read_stamp_version,
+    start_previous_cluster,
+)
 from harness.threads import repeat_in_threads
 
 MAX_CALL_SECONDS = 5
-REQUIRED_RELEASE = "hivefs 0.4.0"
+REQUIRED_RELEASE = "hivefs 0.4.1"
+NEWEST_STAMP_VERSIONS = [NEWEST_STAMP_VERSION] * 3
 
 
 @pytest.fixture
@@ -100,9 +107,10 @@ def run_restart_script(cluster, program, *arguments, **options):
 def test_new_pool_starts_at_the_newest_levels(cluster):
     status = cluster.query_admin("upgrade", "status")
     assert status["node_level"] == status["host_level"] == status["newest_level"]
-    assert read_stamp_version(cluster, "node-0") == 4
+    assert read_stamp_version(cluster, "node-0") == NEWEST_STAMP_VERSION
     assert "The upgrade is finished." in cluster.run_admin("upgrade", "status").stdout
-    assert cluster.query_admin("upgrade", "finish", "--hosts") == {"node_level": 1, "host_level": 1}
+    levels = cluster.query_admin("upgrade", "finish", "--hosts")
+    assert levels == {"node_level": NEWEST_LEVEL, "host_level": NEWEST_LEVEL}
 
 
 @pytest.mark.parametrize("upgraded_nodes", [["node-0"], ["node-1", "node-2"]], ids="+".join)
@@ -111,8 +119,8 @@ def test_mixed_pool_serves_both_releases(previous_cluster, upgraded_nodes):
     cluster = previous_cluster
     cluster.restart_with(HIVEFS, *upgraded_nodes, "host-1")
     wait_until(lambda: all(node["leader_count"] for node in cluster.get_status()["nodes"]))
-    assert list_member_levels(cluster, "hosts") == {"host-0": 0, "host-1": 1}
-    expected_levels = {node: int(node in upgraded_nodes) for node in cluster.nodes}
+    assert list_member_levels(cluster, "hosts") == {"host-0": 0, "host-1": NEWEST_LEVEL}
+    expected_levels = {node: NEWEST_LEVEL * (node in upgraded_nodes) for node in cluster.nodes}
     assert list_member_levels(cluster, "nodes") == expected_levels
     exchange_files(cluster)
     cluster.assert_consistent()
@@ -130,7 +138,11 @@ def test_no_call_fails_or_stalls_while_the_script_restarts_the_nodes(start_clust
     cluster.restart_with(HIVEFS, "host-1")
     exchange = Exchange(cluster)
     with repeat_in_threads(exchange.exchange_file, 4):
-        for program, level in ((HIVEFS, 1), (PREVIOUS_HIVEFS, 0), (HIVEFS, 1)):
+        for program, level in (
+            (HIVEFS, NEWEST_LEVEL),
+            (PREVIOUS_HIVEFS, 0),
+            (HIVEFS, NEWEST_LEVEL),
+        ):
             run_restart_script(cluster, program, *cluster.nodes)
             assert list_member_levels(cluster, "nodes") == dict.fromkeys(cluster.nodes, level)
         cluster.run_admin("upgrade", "finish")
@@ -189,8 +201,8 @@ def test_finish_waits_for_a_node_that_is_briefly_silent(upgraded_cluster):
 
 def test_finish_refuses_earlier_nodes_and_administrators_but_no_mount(upgraded_cluster):
     cluster = upgraded_cluster
-    assert cluster.query_admin("upgrade", "finish") == {"node_level": 1, "host_level": 0}
-    assert list_stamp_versions(cluster) == [4, 4, 4]
+    assert cluster.query_admin("upgrade", "finish") == {"node_level": NEWEST_LEVEL, "host_level": 0}
+    assert list_stamp_versions(cluster) == NEWEST_STAMP_VERSIONS
     result = run_command(PREVIOUS_HIVEFS, "status", "--config", cluster.admin_config, check=False)
     assert result.returncode == 1 and f"requires {REQUIRED_RELEASE}" in result.stderr
     cluster.restart_with(PREVIOUS_HIVEFS, "host-1")
@@ -198,7 +210,7 @@ def test_finish_refuses_earlier_nodes_and_administrators_but_no_mount(upgraded_c
 
     cluster.run_cluster_command("stop", "node-2")
     cluster.programs["node-2"] = PREVIOUS_HIVEFS
-    with pytest.raises(AssertionError, match="format version 4"):
+    with pytest.raises(AssertionError, match=f"format version {NEWEST_STAMP_VERSION}"):
         cluster.start("node-2")
     # An empty disk has no stamp, so the other nodes must refuse this one.
     shutil.rmtree(cluster.directory / "node-2")
@@ -210,7 +222,7 @@ def test_finish_refuses_earlier_nodes_and_administrators_but_no_mount(upgraded_c
     cluster.programs["node-2"] = HIVEFS
     cluster.start("node-2")
     cluster.wait_until_healthy()
-    wait_until(lambda: read_stamp_version(cluster, "node-2") == 4)
+    wait_until(lambda: read_stamp_version(cluster, "node-2") == NEWEST_STAMP_VERSION)
     cluster.assert_consistent()
 
 
@@ -223,7 +235,7 @@ def test_finish_for_hosts_waits_for_earlier_mounts(upgraded_cluster):
     cluster.restart_with(HIVEFS, "host-1")
     cluster.run_admin("upgrade", "finish", "--hosts")
     assert "upgrade_unfinished" not in cluster.run_admin("status").stdout
-    assert cluster.get_levels() == (1, 1)
+    assert cluster.get_levels() == (NEWEST_LEVEL, NEWEST_LEVEL)
     cluster.run_cluster_command("stop", "host-1")
     cluster.programs["host-1"] = PREVIOUS_HIVEFS
     with pytest.raises(AssertionError, match=f"requires {REQUIRED_RELEASE}"):
@@ -256,7 +268,7 @@ def test_finish_survives_a_power_cut_of_all_nodes(upgraded_cluster, step):
     cluster = upgraded_cluster
     has_reached_step = {
         "start": lambda: True,
-        "first stamp": lambda: 4 in list_stamp_versions(cluster),
+        "first stamp": lambda: NEWEST_STAMP_VERSION in list_stamp_versions(cluster),
         "commit": lambda: any("raising the node" in log for log in cluster.read_logs().values()),
     }[step]
     pids = [cluster.list_targets()[node]["pid"] for node in cluster.nodes]
@@ -270,8 +282,9 @@ def test_finish_survives_a_power_cut_of_all_nodes(upgraded_cluster, step):
     stamp_versions = list_stamp_versions(cluster)
     cluster.start(*cluster.nodes)
     cluster.wait_until_healthy()
-    assert cluster.get_levels() == (0, 0) or stamp_versions == [4, 4, 4]
+    assert cluster.get_levels() == (0, 0) or stamp_versions == NEWEST_STAMP_VERSIONS
     cluster.run_admin("upgrade", "finish")
-    assert (cluster.get_levels(), list_stamp_versions(cluster)) == ((1, 0), [4, 4, 4])
+    assert cluster.get_levels() == (NEWEST_LEVEL, 0)
+    assert list_stamp_versions(cluster) == NEWEST_STAMP_VERSIONS
     assert (cluster.get_mount(1) / "file").read_bytes() == b"before the upgrade"
     cluster.assert_consistent()

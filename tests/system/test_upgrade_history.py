@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.commands import HIVEFS
-from harness.releases import PREVIOUS_HIVEFS, start_previous_cluster
+from harness.releases import NEWEST_LEVEL, PREVIOUS_HIVEFS, start_previous_cluster
 from history.audit import Audit
 from history.schedule import Schedule
 from test_history import CLUSTER_OPTIONS, assert_promises_hold
@@ -64,12 +64,12 @@ def test_promises_hold_through_an_upgrade_a_downgrade_and_the_finish(
 
     restart_with(audit, HIVEFS, nodes)
     finish_after_power_cut(audit)
-    assert cluster.get_levels() == (1, 0)
+    assert cluster.get_levels() == (NEWEST_LEVEL, 0)
     schedule.run_node_faults(2)
 
     restart_with(audit, HIVEFS, ["host-0", "host-2"])
     finish_after_power_cut(audit, "--hosts")
-    assert cluster.get_levels() == (1, 1)
+    assert cluster.get_levels() == (NEWEST_LEVEL, NEWEST_LEVEL)
     schedule.run_node_faults(1)
     assert_promises_hold(audit)
 

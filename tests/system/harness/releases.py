@@ -12,6 +12,8 @@ from harness.commands import HIVEFS, REPOSITORY, run_command
 PREVIOUS_HIVEFS = Path(
     os.environ.get("HIVEFS_PREVIOUS_PROGRAM", REPOSITORY / "build/previous-release/hivefs")
 ).resolve()
+NEWEST_LEVEL = 2
+NEWEST_STAMP_VERSION = 3 + NEWEST_LEVEL
 
 
 class MixedCluster(Cluster):
