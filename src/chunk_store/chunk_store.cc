@@ -84,10 +84,6 @@ class ChunkStoreImpl final : public ChunkStore {
     scope_.Spawn([this]() -> Task<> {
       for (;; co_await SleepFor(kMaintenanceInterval)) co_await verifier_.RecordEpochAfterLosses();
     });
-    handlers_.push_back(node_.router.GetEndpoint().Serve<SettleChunksRequest>(
-        ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
-          return Settle(request.scrubs);
-        }));
     scope_.Spawn([this]() -> Task<> {
       while (true) {
         co_await SleepFor(kMaintenanceInterval);
@@ -168,7 +164,7 @@ class ChunkStoreImpl final : public ChunkStore {
             -> Task<Result<ChunkNodeStatistics>> { co_return co_await GetStatistics(); }));
   }
 
-  Task<Result<SettleChunksReply>> Settle(bool scrubs) {
+  Task<SettleChunksReply> Settle(bool scrubs) override {
     if (scrubs) node_.containers.CloseFiles();
     const uint64_t adopted_count = verifier_.GetAdoptedCount();
     Status compaction;

@@ -49,6 +49,9 @@ class ChunkStore {
   static bool InheritsLocalRow(const ShardInfo& child, std::string_view key);
   // Call it once, after opening every chunk shard that has stored state on this node.
   virtual void StartCompaction() = 0;
+  // Does the work of SettleChunksRequest. Requires StartCompaction. While a shard is being removed
+  // or split, no container can be removed, and the reply has an error.
+  virtual Task<SettleChunksReply> Settle(bool scrubs) = 0;
   // The open shards are those of a map that the control group has confirmed. From then on, bytes
   // that belong to no created shard are garbage.
   virtual void ConfirmPlacement() = 0;

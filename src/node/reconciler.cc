@@ -16,6 +16,9 @@ namespace {
 // A node that the control leader has not polled for this long asks its peers for the map.
 constexpr Duration kPeerFetchInterval = 1s;
 constexpr Duration kObsolescenceCheckTimeout = 1s;
+// Suffices for the control leader to confirm a map, or to assign a retained replica again.
+constexpr Duration kDeferredMapTimeout = 10s;
+constexpr Duration kDeferredMapPollInterval = 100ms;
 
 void LogBootstrapWait(const ShardMap& map, NodeId node, uint64_t shard_count) {
   if (shard_count == 0) return;
@@ -75,9 +78,48 @@ Task<> Reconciler::FollowShardMap() {
       co_await ExchangeShardMapWithPeer();
     }
     attempted_map = components_.router->GetShardMap();
-    if (applied_map_ == attempted_map && !has_deferred_replicas_) continue;
+    if (IsShardMapApplied()) continue;
     const Status outcome = co_await ApplyShardMap();
     if (!outcome.ok()) spdlog::error("cannot apply the shard map: {}", outcome.message());
+    apply_attempt_finished_.NotifyAll();
+  }
+}
+
+bool Reconciler::IsShardMapApplied() const {
+  return applied_map_ == components_.router->GetShardMap() && !has_deferred_replicas_;
+}
+
+// The timeout is checked only between attempts, so it does not limit a slow removal or split.
+Task<Status> Reconciler::WaitUntilShardMapIsApplied() {
+  const TimePoint deadline = GetTime() + kDeferredMapTimeout;
+  while (!IsShardMapApplied()) {
+    if (GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "it cannot apply shard map version {}; see the node's log",
+                          components_.router->GetShardMap()->version);
+    }
+    apply_requested_.NotifyAll();
+    co_await apply_attempt_finished_.Wait();
+    if (!IsShardMapApplied()) co_await SleepFor(kDeferredMapPollInterval);
+  }
+  co_return Status();
+}
+
+// The control leader calls a map settled before the nodes have removed or split their replicas.
+Task<Result<SettleChunksReply>> Reconciler::SettleChunks(bool scrubs) {
+  while (true) {
+    const Status map_status = co_await WaitUntilShardMapIsApplied();
+    const std::vector<ShardId> shards = components_.raft->ListStoredGroups();
+    SettleChunksReply reply = co_await components_.chunk_store->Settle(scrubs);
+    if (!map_status.ok()) {
+      if (reply.error.empty()) reply.error = map_status.message();
+      co_return reply;
+    }
+    // A node that missed the control leader's poll can receive the map during the call.
+    if (!(co_await WaitUntilShardMapIsApplied()).ok() ||
+        shards == components_.raft->ListStoredGroups()) {
+      co_return reply;
+    }
   }
 }
 
@@ -176,6 +218,10 @@ Task<Status> Reconciler::ApplyShardMap() {
     HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
     is_compaction_started_ = true;
     components_.chunk_store->StartCompaction();
+    settle_handler_ = components_.endpoint->Serve<SettleChunksRequest>(
+        ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
+          return SettleChunks(request.scrubs);
+        });
     tasks_.Spawn(components_.restore_detector.AdvanceGenerations(raft));
   }
   if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {

@@ -56,6 +56,9 @@ class Reconciler {
 
  private:
   Task<> FollowShardMap();
+  bool IsShardMapApplied() const;
+  Task<Status> WaitUntilShardMapIsApplied();
+  Task<Result<SettleChunksReply>> SettleChunks(bool scrubs);
   Task<> ExchangeShardMapWithPeer();
   Task<Status> PersistShardMap(std::shared_ptr<const ShardMap> map);
   Task<Status> ApplyShardMap();
@@ -80,6 +83,8 @@ class Reconciler {
   std::set<ShardId> retained_shards_;
   Notifier apply_requested_;
   Notifier map_applied_;
+  Notifier apply_attempt_finished_;
+  std::unique_ptr<HandlerRegistration> settle_handler_;
   TaskScope tasks_;
 };
 
