@@ -76,9 +76,10 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
                : new_bytes > 0 && end - stream_.boundary >= parameters_.min_size) {
     co_await AdvanceBoundary(new_bytes, is_final, result.new_chunks);
   }
+  bool divides_tail = false;
   if (batch.cut != StreamCut::kNone && end > std::max(stream_.boundary, stream_.recorded_end)) {
     const uint64_t begin = std::max(stream_.boundary, stream_.recorded_end);
-    stream_.is_tail_divided = begin > stream_.boundary;
+    divides_tail = stream_.is_tail_divided = begin > stream_.boundary;
     const std::vector<Piece> pieces = co_await SplitRange(
         begin, GetSuffixSlices(stream_.tail, begin - stream_.boundary),
         {parameters_, stream_.follows_hole && !stream_.is_tail_divided, /*is_final=*/true},
@@ -86,7 +87,8 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
     stream_.pieces.insert(stream_.pieces.end(), pieces.begin(), pieces.end());
     stream_.tail = CompactBuffers(stream_.tail);
   }
-  result.record = MakeStreamRecord();
+  // A later record joins the tail, unless the host fails first. The hive must then join it.
+  result.record = MakeStreamRecord(stream_.needs_rechunk || divides_tail);
   if (batch.cut != StreamCut::kNone) {
     if (!result.record) result.record.emplace();
     result.record->serial = batch.serial;
@@ -128,9 +130,9 @@ Task<std::vector<WriteChunker::Piece>> WriteChunker::SplitRange(uint64_t offset,
   co_return pieces;
 }
 
-std::optional<StagedRecord> WriteChunker::MakeStreamRecord() {
+std::optional<StagedRecord> WriteChunker::MakeStreamRecord(bool needs_rechunk) {
   if (stream_.pieces.empty()) return std::nullopt;
-  WriteOperation operation{.inode = inode_, .needs_rechunk = stream_.needs_rechunk};
+  WriteOperation operation{.inode = inode_, .needs_rechunk = needs_rechunk};
   StagedRecord record;
   auto write = stream_.writes.begin();
   for (; write != stream_.writes.end() && write->GetEnd() <= stream_.pieces.back().end; ++write) {

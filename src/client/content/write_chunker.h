@@ -89,7 +89,7 @@ class WriteChunker {
   // Splits `input`, which starts at the file offset `offset`, and adds its chunks to `new_chunks`.
   Task<std::vector<Piece>> SplitRange(uint64_t offset, BufferList input, SplitOptions options,
                                       bool is_small, PendingChunkList& new_chunks);
-  std::optional<StagedRecord> MakeStreamRecord();
+  std::optional<StagedRecord> MakeStreamRecord(bool needs_rechunk);
   static void MapPieces(const std::vector<Piece>& pieces, uint64_t end, StagedRecord& record);
 
   Environment& environment_;
