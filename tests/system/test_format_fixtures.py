@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import json
 import os
+import re
 import shutil
 import socket
 import sys
@@ -20,7 +21,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.commands import REPOSITORY, run_command, run_hivefs, wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
-from harness.releases import read_stamp_version
+from harness.releases import NEWEST_STAMP_VERSION, read_stamp_version
 
 ARCHIVE_PATHS = sorted(REPOSITORY.glob("tests/fixtures/pool-*.tar.xz"))
 COMMITTED_FILES = {
@@ -29,6 +30,7 @@ COMMITTED_FILES = {
     "sparse": bytes(MIB) + b"end",
 }
 JOURNALED_CONTENT = generate_bytes(8 * KIB, seed=2) + bytes(MIB) + b"end"
+STAMP_VERSIONS = {"0.1.0": 2, "0.2.0": 2, "0.3.0": 3, "0.4.0": 4}
 BLOCK_SIZE = 4 * KIB
 SUPERBLOCK_COUNT = 4
 ORIGIN_SLICE = slice(1176, 1200)
@@ -93,7 +95,12 @@ def create_archive(cluster, archive_path):
     os.write(descriptor, JOURNALED_CONTENT)
     os.close(descriptor)
     cluster.kill("host-*")
-    members = ["--exclude=*.pem", "--exclude=*.authority", "admin.toml", "config", "trees.json"]
+    write_archive(cluster, archive_path)
+
+
+def write_archive(cluster, archive_path):
+    members = ["--exclude=*.pem", "--exclude=*.authority", "admin.toml", "config"]
+    members += [path.name for path in cluster.directory.glob("trees.json")]
     members += cluster.list_targets()
     run_command("tar", "-cSJf", archive_path, "-C", cluster.directory, *members)
 
@@ -134,8 +141,8 @@ def reserve_address(ip_address):
 
 
 @contextlib.contextmanager
-def start_archived_cluster(archive_path, tmp_path, start_cluster):
-    cluster = Cluster(tmp_path / "cluster-0")
+def start_archived_cluster(archive_path, tmp_path, start_cluster, cluster_index=0, hosts=2):
+    cluster = Cluster(tmp_path / f"cluster-{cluster_index}")
     cluster.directory.mkdir()
     run_command("tar", "-xf", archive_path, "-C", cluster.directory)
     for journal_path in cluster.directory.glob("host-*/journal"):
@@ -143,7 +150,7 @@ def start_archived_cluster(archive_path, tmp_path, start_cluster):
     issue_credentials(cluster)
     ip_address = tomllib.loads(cluster.admin_config.read_text())["nodes"][0].partition(":")[0]
     with wait_until(lambda: reserve_address(ip_address)):
-        yield start_cluster(hosts=2, journal_size=None)
+        yield start_cluster(hosts=hosts, journal_size=None)
         cluster.kill_all()
 
 
@@ -172,13 +179,14 @@ def test_archived_pool_opens_and_its_journal_is_replayed(request, archived_clust
     if (path := archived_cluster.directory / "trees.json").exists():
         assert describe_tree(directory.parent / "trees") == json.loads(path.read_text())
     archived_cluster.assert_consistent()
-    # Releases before 0.3.0 refuse the disks from now on, and 0.3.0 after the finish.
+    # Releases before 0.3.0 refuse the disks from now on, and all earlier ones after the finish.
     stamps = sorted(archived_cluster.directory.glob("node-0/**/node.stamp"))
     versions = [int.from_bytes(path.read_bytes()[8:12]) for path in stamps]
-    archived_version = 3 if "0.3.0" in request.node.callspec.id else 2
-    assert versions == [3] + [archived_version] * (len(stamps) - 1)
+    archived_version = STAMP_VERSIONS[re.search(r"\d\.\d\.\d", request.node.callspec.id)[0]]
+    assert versions[0] == max(3, archived_version)
+    assert versions[1:] == [min(3, archived_version)] * (len(stamps) - 1)
     archived_cluster.run_admin("upgrade", "finish", "--hosts")
-    assert read_stamp_version(archived_cluster, "node-0") == 4
+    assert read_stamp_version(archived_cluster, "node-0") == NEWEST_STAMP_VERSION
     archived_cluster.assert_consistent()
 
 

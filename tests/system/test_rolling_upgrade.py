@@ -16,8 +16,10 @@ from harness.releases import (
     NEWEST_LEVEL,
     NEWEST_STAMP_VERSION,
     PREVIOUS_HIVEFS,
+    RELEASE_LEVELS,
     read_stamp_version,
     start_previous_cluster,
+    with_each_release,
 )
 from harness.threads import repeat_in_threads
 
@@ -133,14 +135,15 @@ def test_mixed_pool_serves_both_releases(previous_cluster, upgraded_nodes):
 
 
 @pytest.mark.timeout(400)
-def test_no_call_fails_or_stalls_while_the_script_restarts_the_nodes(start_cluster):
-    cluster = start_previous_cluster(start_cluster, nodes=5)
+@with_each_release
+def test_no_call_fails_or_stalls_while_the_script_restarts_the_nodes(start_cluster, old_program):
+    cluster = start_previous_cluster(start_cluster, old_program, nodes=5)
     cluster.restart_with(HIVEFS, "host-1")
     exchange = Exchange(cluster)
     with repeat_in_threads(exchange.exchange_file, 4):
         for program, level in (
             (HIVEFS, NEWEST_LEVEL),
-            (PREVIOUS_HIVEFS, 0),
+            (old_program, RELEASE_LEVELS[old_program]),
             (HIVEFS, NEWEST_LEVEL),
         ):
             run_restart_script(cluster, program, *cluster.nodes)

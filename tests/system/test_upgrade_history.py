@@ -6,7 +6,13 @@ import time
 import pytest
 
 from harness.commands import HIVEFS
-from harness.releases import NEWEST_LEVEL, PREVIOUS_HIVEFS, start_previous_cluster
+from harness.releases import (
+    LEVEL_1_HIVEFS,
+    NEWEST_LEVEL,
+    RELEASE_LEVELS,
+    start_previous_cluster,
+    with_each_release,
+)
 from history.audit import Audit
 from history.schedule import Schedule
 from test_history import CLUSTER_OPTIONS, assert_promises_hold
@@ -37,13 +43,14 @@ def finish_after_power_cut(audit, *flags):
 
 
 @pytest.mark.timeout(600)
+@with_each_release
 def test_promises_hold_through_an_upgrade_a_downgrade_and_the_finish(
-    start_cluster, tmp_path, request
+    start_cluster, tmp_path, request, old_program
 ):
     seed = request.config.getoption("fault_seed")
     options = CLUSTER_OPTIONS[seed % len(CLUSTER_OPTIONS)]
     cluster = start_previous_cluster(
-        start_cluster, hosts=3, fault_injection=True, gc_interval="300ms", **options
+        start_cluster, old_program, hosts=3, fault_injection=True, gc_interval="300ms", **options
     )
     audit = Audit(cluster, tmp_path / "history", seed)
     request.addfinalizer(audit.workers.kill_all)
@@ -57,14 +64,14 @@ def test_promises_hold_through_an_upgrade_a_downgrade_and_the_finish(
     restart_with(audit, HIVEFS, [*other_nodes, "host-1"])
     schedule.run_node_faults(1)
 
-    restart_with(audit, PREVIOUS_HIVEFS, [*first_nodes, "host-0"])
+    restart_with(audit, old_program, [*first_nodes, "host-0"])
     schedule.run_node_faults(2)
-    restart_with(audit, PREVIOUS_HIVEFS, other_nodes)
+    restart_with(audit, old_program, other_nodes)
     schedule.run_node_faults(1)
 
     restart_with(audit, HIVEFS, nodes)
     finish_after_power_cut(audit)
-    assert cluster.get_levels() == (NEWEST_LEVEL, 0)
+    assert cluster.get_levels() == (NEWEST_LEVEL, RELEASE_LEVELS[old_program])
     schedule.run_node_faults(2)
 
     restart_with(audit, HIVEFS, ["host-0", "host-2"])
@@ -98,4 +105,18 @@ def test_promises_hold_while_a_pool_of_the_previous_release_is_converted(
     cluster.run_admin(*command)
     schedule.run_node_faults(1)
     assert cluster.get_status()["erasure_code"] == "4+2"
+    assert_promises_hold(audit)
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_in_a_coded_pool_of_two_releases(start_cluster, tmp_path, request):
+    options = CLUSTER_OPTIONS[0] | {"nodes": 7, "erasure_code": "4+2"}
+    cluster = start_previous_cluster(
+        start_cluster, LEVEL_1_HIVEFS, hosts=3, fault_injection=True, gc_interval="300ms", **options
+    )
+    audit = Audit(cluster, tmp_path / "history", request.config.getoption("fault_seed"))
+    request.addfinalizer(audit.workers.kill_all)
+    audit.start_load()
+    restart_with(audit, HIVEFS, [*cluster.nodes[::2], "host-0"])
+    Schedule(audit).run_node_faults(4)
     assert_promises_hold(audit)
