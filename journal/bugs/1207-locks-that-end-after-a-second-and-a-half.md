@@ -11,3 +11,7 @@ its 80 `fsync` calls take 0.3 s, or more on a shared disk. Why 0.3.0 missed that
 
 **Change.** The `fsync` calls run concurrently. An attempt is repeated, up to five times, only if its setup took over 1.25 s before the measured write began, and the locks then ended.
 A first version measured that time after the write. A second reader (a model) rejected it, because a write that sometimes waits for the invalidations would have been repeated too.
+
+**It failed again in CI,** with a setup of under 1.25 s. In 60 runs on an overloaded machine, the measured part took up to 0.24 s, which is all that the window leaves: it began with a create, which waits for the nodes' disks.
+The file is now opened before the window, and the second sleep became a wait until 80 threads of the mount sleep on page locks. Those threads stay blocked after the locks have ended, so
+each attempt also creates and writes a second file, and then requires that all 80 are still blocked. No limit has changed.

@@ -9,6 +9,7 @@ import pytest
 
 from harness.async_io import call_without_io_uring
 from harness.cluster import Cluster, detach_mounts, remove_directory
+from harness.failure_records import save_failure_record
 from harness.posix import KERNEL_VERSION
 from harness.redundancy import Redundancy
 
@@ -29,6 +30,7 @@ def pytest_runtest_makereport(item):
     """Attaches the end of each daemon's log to the report of a failed test."""
     report = (yield).get_result()
     if report.failed:
+        item.has_failed = True
         for cluster in getattr(item, "clusters", []):
             for target, log in cluster.read_logs().items():
                 tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
@@ -36,10 +38,13 @@ def pytest_runtest_makereport(item):
 
 
 @pytest.fixture
-def tmp_path(tmp_path, pytestconfig):
+def tmp_path(tmp_path, request):
     """pytest's directory, but deleted after the test, together with the mounts under it."""
     yield tmp_path
-    if not pytestconfig.getoption("keep_files"):
+    if getattr(request.node, "has_failed", False):
+        detach_mounts(tmp_path)
+        save_failure_record(tmp_path, request.node.nodeid)
+    if not request.config.getoption("keep_files"):
         remove_directory(tmp_path)
 
 
@@ -102,6 +107,8 @@ def start_cluster(request, tmp_path, redundancy):
     has_timed_out = time.monotonic() > deadline
     abort_clusters()
     crashes = [crash for cluster in clusters for crash in cluster.find_crashes()]
+    if crashes or has_timed_out:
+        request.node.has_failed = True  # The report of this teardown follows that of `tmp_path`.
     if crashes:
         pytest.fail("\n".join(crashes), pytrace=False)
     # pytest can lose the exception of a signal that was delayed by a blocked system call.

@@ -14,6 +14,7 @@ import pytest
 
 from harness.commands import run_hivefs, wait_until
 from harness.files import KIB, MIB
+from harness.known_issues import expect_known_issue
 from harness.offline_writes import open_while_partitioned
 
 # Writes to its standard output, and records in a file how many writes have returned.
@@ -69,16 +70,22 @@ def test_fsync_of_accepted_writes_does_not_wait_for_the_hive(start_cluster, size
             assert file.read(size) == random.Random(index).randbytes(size), index
 
 
-@pytest.mark.xfail(reason="a call that waits for journal space may take 2 s", strict=False)
 def test_a_killed_process_that_waits_for_journal_space_ends_in_half_a_second(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, fault_injection=True, journal_size="2MiB")
     with fill_journal(cluster, 64 * KIB, 64 * KIB) as (_, writer, _):
         writer.kill()
-        writer.wait(0.5)
+        with expect_known_issue(
+            "a call that waits for journal space may take 2 s",
+            raises=subprocess.TimeoutExpired,
+            is_race=True,
+        ):
+            writer.wait(0.5)
 
 
-@pytest.mark.xfail(reason="the kernel's fsync needs the inode lock of the write", strict=False)
 def test_fsync_does_not_wait_for_a_write_to_its_file(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, fault_injection=True, journal_size="2MiB")
     with ThreadPoolExecutor(1) as pool, fill_journal(cluster, KIB, KIB) as (descriptor, _, _):
-        pool.submit(os.fsync, descriptor).result(2)
+        with expect_known_issue(
+            "the kernel's fsync needs the inode lock of the write", raises=TimeoutError
+        ):
+            pool.submit(os.fsync, descriptor).result(2)

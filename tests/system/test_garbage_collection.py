@@ -11,6 +11,7 @@ import pytest
 
 from harness.commands import wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.known_issues import expect_known_issue
 from harness.offline_writes import open_while_partitioned, write_durably
 
 BLOCK_SIZE = 4 * KIB
@@ -164,6 +165,26 @@ def test_random_overwrites_end_as_the_chunks_of_a_sequential_write(cluster, moun
     assert (mounts[1] / "random").read_bytes() == content
 
 
+@pytest.mark.parametrize("piece_size", [48, 5000])
+def test_a_tail_that_a_power_cut_leaves_in_pieces_is_deduplicated(start_cluster, piece_size):
+    cluster = start_cluster(fault_injection=True)
+    content = generate_bytes(6 * MIB)  # Its last chunk has 23,623 bytes.
+    write_file(cluster.get_mount(1) / "whole", content)
+    offsets = [0, *(len(content) - count * piece_size for count in (4, 3, 2, 1, 0))]
+    descriptor = os.open(cluster.get_mount(0) / "pieces", os.O_WRONLY | os.O_CREAT)
+    for begin, end in zip(offsets, offsets[1:]):
+        write_durably(descriptor, content[begin:end], begin)
+    cluster.cut_power("host-0")
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    cluster.start("host-0")
+    for index in range(2):
+        cluster.drain(index)
+    cluster.assert_consistent()
+    assert cluster.get_status()["distinct_bytes"] == len(content)
+    assert (cluster.get_mount(1) / "pieces").read_bytes() == content
+
+
 def test_space_returns_after_duplicates_were_written_between_power_cuts(start_cluster):
     cluster = start_cluster(journal_size="16MiB", node_capacity="1GiB", fault_injection=True)
     mounts = [cluster.get_mount(index) for index in range(2)]
@@ -232,19 +253,19 @@ def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
     assert path.read_bytes() == content
 
 
-@pytest.mark.xfail(reason="a range that lacks space is left for a later pass", strict=False)
 def test_gc_waits_for_the_rechunking_of_a_large_file(start_cluster):
     cluster, _, _ = start_cluster_with_fragmented_image(start_cluster)
     cluster.collect_garbage()
     extent_count = len(list_extents(cluster, "image"))
     cluster.collect_garbage()
-    assert len(list_extents(cluster, "image")) == extent_count
+    with expect_known_issue("a range that lacks space is left for a later pass", is_race=True):
+        assert len(list_extents(cluster, "image")) == extent_count
 
 
-@pytest.mark.xfail(reason="re-chunking stops only once the pool is full", strict=False)
 def test_rechunking_leaves_space_for_writers(start_cluster):
     cluster, _, _ = start_cluster_with_fragmented_image(start_cluster)
     with ThreadPoolExecutor() as executor:
         collection = executor.submit(cluster.collect_garbage)
         while not collection.done():
-            assert cluster.get_status()["available_bytes"] > 0
+            with expect_known_issue("re-chunking stops only once the pool is full", is_race=True):
+                assert cluster.get_status()["available_bytes"] > 0

@@ -13,6 +13,7 @@ import pytest
 
 from harness.async_io import open_ring, requires_x86_64
 from harness.files import MIB, generate_bytes, write_file
+from harness.known_issues import expect_known_issue
 from harness.posix import USER_ID, expect_errno, open_descriptor, requires_root
 from test_delayed_callers import SPINNER, delay_request, start_real_time_process
 from test_mkdir_beside_renames import ROUND_COUNT, rename_continuously
@@ -164,7 +165,9 @@ def test_a_stopped_mount_leaves_an_outdated_mode_for_a_second_at_most(cluster, m
     assert read_mode_beside_stopped_mount(cluster, mounts, "time.sleep(1.1)", 1.5) == b"0o700\n"
 
 
-@pytest.mark.xfail(reason="a timeout starts when its caller resumes", strict=False)
 @pytest.mark.large
 def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
-    assert read_mode_beside_stopped_mount(cluster, mounts, "", 0.3) == b"0o700\n"
+    with expect_known_issue(
+        "a timeout starts when its caller resumes", match="0o755", is_race=True
+    ):
+        assert read_mode_beside_stopped_mount(cluster, mounts, "", 0.3) == b"0o700\n"

@@ -1,15 +1,15 @@
 """Open bugs of restored nodes."""
 
+import os
 import shutil
-import subprocess
 import time
 
 import pytest
 
 from harness.backups import Backup
+from harness.known_issues import expect_known_issue
 
 
-@pytest.mark.xfail(reason="no reachable node or host has a record of the growth", strict=False)
 def test_first_machine_from_before_the_growth_serves_no_host_of_that_time(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, metadata_shards=1, chunk_shards=1)
     cluster.kill("host-0", "node-0")
@@ -20,13 +20,15 @@ def test_first_machine_from_before_the_growth_serves_no_host_of_that_time(start_
     backup.restore()
     cluster.start("node-0")
     time.sleep(3)
-    with pytest.raises(AssertionError, match="before the pool grew"):
-        cluster.start("host-0")
+    with expect_known_issue(
+        "no reachable node or host has a record of the growth", raises=pytest.fail.Exception
+    ):
+        with pytest.raises(AssertionError, match="before the pool grew"):
+            cluster.start("host-0")
 
 
-@pytest.mark.xfail(reason="the host has released it in the abandoned history", strict=False)
 def test_a_mounted_host_releases_an_ownership_of_the_backup(start_cluster):
-    cluster = start_cluster(nodes=1, metadata_shards=1, chunk_shards=1)
+    cluster = start_cluster(nodes=1, metadata_shards=1, chunk_shards=1, write_wait="3s")
     local, remote = (cluster.get_mount(index) / "file" for index in range(2))
     with open(local, "wb"):
         cluster.drain(0)
@@ -34,13 +36,16 @@ def test_a_mounted_host_releases_an_ownership_of_the_backup(start_cluster):
         backup = Backup(cluster, ["node-0"], is_whole_machine=True)
         cluster.start("node-0")
     remote.write_bytes(b"abandoned")
-    cluster.kill("node-0", "host-1")
+    cluster.run_cluster_command("stop", "host-1")
+    cluster.kill("node-0")
     backup.restore()
     cluster.start("node-0", "host-1")
-    subprocess.run(["timeout", "-sKILL", "4", "truncate", "-s1", remote], check=True)
+    with expect_known_issue(
+        "the host has released it in the abandoned history", raises=OSError, match="busy"
+    ):
+        os.truncate(remote, 1)
 
 
-@pytest.mark.xfail(reason="node ids skip only after an accepted loss", strict=False)
 def test_restore_of_all_machines_repeats_no_node_id(start_cluster):
     cluster = start_cluster(nodes=1, hosts=0, metadata_shards=1, chunk_shards=1)
     address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
@@ -52,8 +57,12 @@ def test_restore_of_all_machines_repeats_no_node_id(start_cluster):
         cluster.run_admin("node", "add", f"{name}={address}:18000")
         return cluster.get_status()["nodes"][1]["id"]
 
+    admin_config = cluster.admin_config.read_text()
     abandoned_id = add_node("abandoned")
     cluster.kill("node-0")
     backup.restore()
     shutil.rmtree(cluster.directory / "config/abandoned")  # The pool directory is restored too.
-    assert add_node("present") != abandoned_id
+    cluster.admin_config.write_text(admin_config)
+    present_id = add_node("present")
+    with expect_known_issue("node ids skip only after an accepted loss"):
+        assert present_id != abandoned_id

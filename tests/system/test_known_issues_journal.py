@@ -7,6 +7,7 @@ import pytest
 
 from harness.commands import run_hivefs
 from harness.files import MIB, generate_bytes, overwrite_blocks
+from harness.known_issues import expect_known_issue
 from harness.offline_writes import open_while_partitioned, read_journal_attributes, write_durably
 
 
@@ -19,7 +20,6 @@ def read_image(path):
     return path.read_bytes(), read_journal_attributes(path)
 
 
-@pytest.mark.xfail(reason="a snapshot keeps the journal's inode and machine", strict=False)
 def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts):
     journal = cluster.directory / "host-0/journal"
     with open_while_partitioned(cluster, ["log"]) as descriptors:
@@ -32,10 +32,10 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
         cluster.start("host-0")
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")
-    assert (mounts[1] / "log").read_bytes() == b"synced"
+    with expect_known_issue("a snapshot keeps the journal's inode and machine"):
+        assert (mounts[1] / "log").read_bytes() == b"synced"
 
 
-@pytest.mark.xfail(reason="the hive can hide only bytes beyond the file's size", strict=False)
 def test_an_eviction_leaves_all_or_nothing_of_an_overwrite(cluster, mounts):
     old_content = generate_bytes(3 * MIB, seed=1)
     content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.
@@ -50,4 +50,5 @@ def test_an_eviction_leaves_all_or_nothing_of_an_overwrite(cluster, mounts):
     cluster.run_admin("host", "evict", "host-0", "--force")
     cluster.start("host-0")
     is_whole = (mounts[1] / "image").read_bytes() in (old_content, content)
-    assert is_whole
+    with expect_known_issue("the hive can hide only bytes beyond the file's size", is_race=True):
+        assert is_whole

@@ -4,11 +4,10 @@ import os
 import subprocess
 import time
 
-import pytest
+from harness.known_issues import expect_known_issue
 from harness.threads import repeat_in_threads
 
 
-@pytest.mark.xfail(reason="a host's records commit in order on each metadata shard", strict=False)
 def test_a_chunk_on_an_unavailable_shard_delays_no_later_file(start_cluster):
     cluster = start_cluster(nodes=3, hosts=2, replicas=1, metadata_shards=1, chunk_shards=3)
     directory = cluster.get_mount(0)
@@ -22,10 +21,10 @@ def test_a_chunk_on_an_unavailable_shard_delays_no_later_file(start_cluster):
     command = ["timeout", "-sKILL", "4", "stat", "-c%s", cluster.get_mount(1) / "second"]
     size = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     cluster.start("node-2")
-    assert size == "1\n"
+    with expect_known_issue("a host's records commit in order on each metadata shard"):
+        assert size == "1\n"
 
 
-@pytest.mark.xfail(reason="the stalls explain the node's slow probes for 8 rounds", strict=False)
 def test_a_slow_node_among_long_stalls_delays_no_commit(start_cluster):
     cluster = start_cluster(nodes=5, hosts=1, fault_injection=True)
 
@@ -39,4 +38,9 @@ def test_a_slow_node_among_long_stalls_delays_no_commit(start_cluster):
         time.sleep(4)
         cluster.partition("node-2", rate="300KiB")
         (cluster.get_mount(0) / "file").write_bytes(os.urandom(3 << 20))
-        cluster.drain(0, timeout=10)
+        with expect_known_issue(
+            "the stalls explain the node's slow probes for 8 rounds",
+            match="timed out",
+            is_race=True,
+        ):
+            cluster.drain(0, timeout=10)

@@ -4,23 +4,23 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from harness.files import MIB
+from harness.known_issues import expect_known_issue
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
-@pytest.mark.xfail(reason="a journal admits more than the hive may take in 10 s", strict=False)
 def test_a_replay_ends_within_ten_seconds(start_cluster):
     cluster = start_cluster(fault_injection=True, hosts=1)
     with open_while_partitioned(cluster, ["file"]) as descriptors:
         write_durably(descriptors["file"], os.urandom(16 * MIB))
     cluster.partition("host-0", rate="256KiB")
     cluster.start("host-0")
-    cluster.drain(0, timeout=10)
+    with expect_known_issue(
+        "a journal admits more than the hive may take in 10 s", match="timed out"
+    ):
+        cluster.drain(0, timeout=10)
 
 
-@pytest.mark.xfail(reason="only the hive knows whether the change has applied", strict=False)
 def test_a_killed_process_ends_although_its_change_has_entered_a_partition(start_cluster):
     cluster = start_cluster(fault_injection=True)
     directory = cluster.get_mount(0) / "directory"
@@ -35,12 +35,16 @@ def test_a_killed_process_ends_although_its_change_has_entered_a_partition(start
         time.sleep(1)
         process.kill()
         try:
-            process.wait(3)
+            with expect_known_issue(
+                "only the hive knows whether the change has applied",
+                raises=subprocess.TimeoutExpired,
+                is_race=True,
+            ):
+                process.wait(3)
         finally:
             cluster.kill("host-0")
 
 
-@pytest.mark.xfail(reason="other hosts read only committed changes", strict=False)
 def test_a_file_with_uncommitted_changes_is_readable_in_an_exhausted_pool(start_cluster):
     cluster = start_cluster(
         nodes=1, node_capacity="64MiB", journal_size="128MiB", fault_injection=True
@@ -52,4 +56,7 @@ def test_a_file_with_uncommitted_changes_is_readable_in_an_exhausted_pool(start_
     command = ["timeout", "-sKILL", "20", "tail", "-c16", cluster.get_mount(1) / "file"]
     result = subprocess.run(command, capture_output=True, check=False)
     cluster.kill("host-0")
-    assert (result.stderr, result.stdout) == (b"", content[-16:])
+    with expect_known_issue(
+        "other hosts read only committed changes", match="No space", is_race=True
+    ):
+        assert (result.stderr, result.stdout) == (b"", content[-16:])

@@ -6,13 +6,11 @@ import mmap
 import os
 import subprocess
 
-import pytest
-
 from harness.files import MIB
+from harness.known_issues import expect_known_issue
 from harness.posix import open_descriptor
 
 
-@pytest.mark.xfail(reason="munmap sends no FLUSH, and RELEASE follows the readahead", strict=False)
 def test_readahead_does_not_keep_the_flock_of_an_unmapped_file(start_cluster):
     cluster = start_cluster(nodes=1, fault_injection=True)
     size = 2 * MIB
@@ -28,4 +26,7 @@ def test_readahead_does_not_keep_the_flock_of_an_unmapped_file(start_cluster):
     libc.munmap(address, size)
     locker = subprocess.run(["flock", "-w3", cluster.get_mount(1) / "image", "true"], check=False)
     cluster.heal("host-0")
-    assert locker.returncode == 0
+    with expect_known_issue(
+        "munmap sends no FLUSH, and RELEASE follows the readahead", is_race=True
+    ):
+        assert locker.returncode == 0

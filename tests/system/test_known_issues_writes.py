@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.async_io import requires_x86_64, start_ring_write
+from harness.known_issues import expect_known_issue
 from harness.posix import open_descriptor, open_yielding_descriptor
 from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
 
-@pytest.mark.xfail(reason="the kernel copies a cached write before its request", strict=False)
 def test_refused_cached_write_is_never_visible(start_cluster):
     cluster = start_cluster(write_wait="100ms")
     path, owner_path = (cluster.get_mount(index) / "file" for index in range(2))
@@ -28,23 +28,25 @@ def test_refused_cached_write_is_never_visible(start_cluster):
         for _ in range(20):
             assert mapping[:] == b"content"
             write = executor.submit(os.pwrite, descriptor, b"refused", 0)
-            while not write.done():
-                assert mapping[:] == b"content"
+            with expect_known_issue(
+                "the kernel copies a cached write before its request", is_race=True
+            ):
+                while not write.done():
+                    assert mapping[:] == b"content"
             assert write.exception().errno == errno.EBUSY
 
 
 @requires_x86_64
-@pytest.mark.xfail(reason="FUSE does not report RWF_NOAPPEND", strict=False)
 def test_ring_write_can_override_the_append_flag_at_an_outdated_size(mounts):
     with open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
         os.write(local, b"header, ")
         os.write(remote, b"body")
         with start_ring_write(local, b"BODY", 8, RWF_NOAPPEND) as wait_for_result:
             expected = b"header, body" if wait_for_result() == -errno.EINTR else b"header, BODY"
-    assert (mounts[1] / "log").read_bytes() == expected
+    with expect_known_issue("FUSE does not report RWF_NOAPPEND", is_race=True):
+        assert (mounts[1] / "log").read_bytes() == expected
 
 
-@pytest.mark.xfail(reason="a cached write keeps the inode lock and its page's lock", strict=False)
 @pytest.mark.parametrize(
     "flags, get_size",
     [(os.O_APPEND, os.path.getsize), (0, lambda path: len(path.read_bytes()))],
@@ -62,10 +64,14 @@ def test_waiting_cached_write_delays_no_call(start_cluster, flags, get_size):
         executor.submit(os.pwrite, local, b"x", 0)
         time.sleep(0.3)
         os.write(remote, b"new")
-        assert executor.submit(get_size, mounts[0] / "log").result(timeout=1.5) == 7
+        with expect_known_issue(
+            "a cached write keeps the inode lock and its page's lock",
+            raises=TimeoutError,
+            is_race=True,
+        ):
+            assert executor.submit(get_size, mounts[0] / "log").result(timeout=1.5) == 7
 
 
-@pytest.mark.xfail(reason="the kernel accepts no lower size during a cached append", strict=False)
 def test_append_flag_needs_one_repetition_after_a_remote_truncation(mounts):
     libc = ctypes.CDLL(None)  # os.pwritev would repeat the call after EINTR.
     record = ctypes.create_string_buffer(b"new")
@@ -74,4 +80,7 @@ def test_append_flag_needs_one_repetition_after_a_remote_truncation(mounts):
         os.write(local, b"old content")
         os.ftruncate(remote, 3)
         arguments = (local, vector, 1, ctypes.c_long(0), os.RWF_APPEND)
-        assert any(libc.pwritev2(*arguments) == 3 for _ in range(2))
+        with expect_known_issue(
+            "the kernel accepts no lower size during a cached append", is_race=True
+        ):
+            assert any(libc.pwritev2(*arguments) == 3 for _ in range(2))

@@ -10,6 +10,7 @@ import pytest
 from harness.commands import run_command, run_hivefs
 from harness.files import MIB
 from harness.commands import wait_until
+from harness.known_issues import expect_known_issue
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a tmpfs")
 RESERVED_BYTES = 32 * MIB
@@ -144,13 +145,13 @@ def test_an_appended_disk_frees_the_reserve_of_the_first_disk(start_cluster):
     assert (cluster.get_mount(1) / "file").read_bytes() == content
 
 
-@pytest.mark.xfail(reason="a node whose first disk lacks space counts as full", strict=False)
 def test_a_filled_first_disk_leaves_the_space_of_the_others(start_cluster):
     cluster = start_cluster(nodes=1, hosts=0, replicas=1, disks=2)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES, 8 * RESERVED_BYTES)
     fill_disk(disk, RESERVED_BYTES * 5 // 8)
     wait_until(lambda: cluster.get_status()["capacity_bytes"] < 8 * RESERVED_BYTES)
-    assert cluster.get_status()["available_bytes"] > 0
+    with expect_known_issue("a node whose first disk lacks space counts as full"):
+        assert cluster.get_status()["available_bytes"] > 0
 
 
 def test_containers_leave_the_reserve_of_the_first_disk(start_cluster):

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.commands import run_hivefs
+from harness.known_issues import expect_known_issue
 
 
 @pytest.fixture
@@ -43,12 +44,14 @@ def test_a_new_process_that_reaches_only_a_revoked_node_takes_no_map(cluster, tm
         assert_mount_is_refused(cluster, tmp_path, "--journal", tmp_path / "new-journal")
 
 
-@pytest.mark.xfail(reason="it cannot be told from a remount while two nodes are down", strict=False)
 def test_a_host_that_has_missed_the_revocation_takes_no_map(cluster, tmp_path):
     cluster.run_cluster_command("stop", "host-0")
     leave_only_a_revoked_node(cluster, tmp_path)
-    with pytest.raises(AssertionError, match="configured nodes"):
-        cluster.start("host-0")
+    with expect_known_issue(
+        "it cannot be told from a remount while two nodes are down", raises=pytest.fail.Exception
+    ):
+        with pytest.raises(AssertionError, match="configured nodes"):
+            cluster.start("host-0")
 
 
 def test_a_host_mounts_again_with_a_minority(cluster):

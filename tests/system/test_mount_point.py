@@ -12,6 +12,7 @@ import pytest
 
 from harness.commands import run_command, run_hivefs, wait_until
 from harness.containers import OWN_PID_NAMESPACE
+from harness.known_issues import expect_known_issue
 from harness.posix import expect_errno, open_descriptor, requires_root
 
 pytestmark = requires_root
@@ -207,7 +208,6 @@ def test_a_read_only_copy_that_the_new_mount_cannot_see_permits_no_change(cluste
 
 
 @pytest.mark.skipif(KEEPS_DEAD_MOUNT, reason="before Linux 6.5, the new mount does not propagate")
-@pytest.mark.xfail(reason="/proc does not show the copy", raises=AssertionError)
 def test_a_copy_in_a_namespace_without_processes_keeps_its_flags_after_a_crash(cluster):
     with (
         crash_mount_with_a_copy(cluster, "ro") as (path, shell),
@@ -218,4 +218,5 @@ def test_a_copy_in_a_namespace_without_processes_keeps_its_flags_after_a_crash(c
             wait_until(lambda: is_serving(path), 60)
             option = f"--mount=/proc/{os.getpid()}/fd/{namespace.fileno()}"
             result = run_command("nsenter", option, "touch", path / "file", check=False)
-            assert (os.listdir(path), result.returncode) == ([], 1)
+            with expect_known_issue("/proc does not show the copy"):
+                assert (os.listdir(path), result.returncode) == ([], 1)

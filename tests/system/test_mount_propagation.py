@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.commands import run_command, wait_until
+from harness.known_issues import expect_known_issue
 from harness.posix import expect_errno, requires_root
 from test_mount_point import KEEPS_DEAD_MOUNT, count_mounts, is_serving
 
@@ -26,9 +27,6 @@ LAYOUTS = {
     # bwrap --ro-bind / / --tmpfs PARENT
     "covered": ("slave", 'mount -i -o remount,bind,ro "$0"; mount -t tmpfs tmpfs "${0%/*}"'),
 }
-LOCKED_FLAG = pytest.mark.xfail(
-    reason="the kernel locks an inherited flag", raises=AssertionError, strict=False
-)
 
 
 @contextlib.contextmanager
@@ -70,14 +68,20 @@ def crash_mount(start_cluster, *scripts):
     ("layout", "service_flags"),
     [
         *((layout, "slave") for layout in LAYOUTS),
-        pytest.param("covered", "slave --map-root-user", marks=LOCKED_FLAG),
+        ("covered", "slave --map-root-user"),
     ],
 )
 def test_new_mount_reaches_an_unrelated_namespace(start_cluster, layout, service_flags):
     sandbox = (*LAYOUTS[layout], 'touch "$0/data/file" "$1/data/file" "$1/x/y"')
     service = (service_flags, "true", 'touch "$0/file"')
     with crash_mount(start_cluster, sandbox, service) as (path, (_, message)):
-        assert (message, count_mounts(path), list((path / "data").iterdir())) == ("", 1, [])
+        assert (count_mounts(path), list((path / "data").iterdir())) == (1, [])
+        with expect_known_issue(
+            "the kernel locks an inherited flag",
+            match="Read-only file system",
+            applies="--map-root-user" in service_flags,
+        ):
+            assert message == ""
 
 
 @pytest.mark.parametrize("next_command", ["true", 'mkdir "$0"'])

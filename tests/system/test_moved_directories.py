@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.commands import wait_until
+from harness.known_issues import expect_known_issue
 from harness.posix import open_descriptor
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
@@ -118,7 +119,6 @@ def test_dot_dot_follows_a_move_to_a_cached_name(mounts, use_name):
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())
 
 
-@pytest.mark.xfail(reason="the kernel repeats a rename only once", raises=AssertionError)
 def test_dot_dot_follows_an_exchange_of_two_moved_directories(mounts):
     local, remote = mounts
     for name in ("old/a", "old/b", "first", "second"):
@@ -129,7 +129,8 @@ def test_dot_dot_follows_an_exchange_of_two_moved_directories(mounts):
         paths = (AT_FDCWD, bytes(local / "first/a"), AT_FDCWD, bytes(local / "second/b"))
         if ctypes.CDLL(None, use_errno=True).renameat2(*paths, RENAME_EXCHANGE) != 0:
             raise OSError(ctypes.get_errno(), "renameat2")
-        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "first").stat())
+        with expect_known_issue("the kernel repeats a rename only once", is_race=True):
+            assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "first").stat())
 
 
 def test_dot_dot_follows_the_moves_of_concurrent_callers(mounts):

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.commands import run_command
+from harness.known_issues import expect_known_issue
 from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 
 
@@ -67,7 +68,6 @@ def test_collection_keeps_a_submount_of_a_moved_directory(cluster, mounts):
     run_command("umount", local / "volume")
 
 
-@pytest.mark.xfail(KERNEL_VERSION < (6, 18), reason="an open FIFO looks like a cached name")
 def test_fifo_that_another_host_removes_lasts_as_long_as_its_descriptor(cluster, mounts):
     local, remote = mounts
     for name in ["open", "closed"]:
@@ -75,6 +75,9 @@ def test_fifo_that_another_host_removes_lasts_as_long_as_its_descriptor(cluster,
     with open_descriptor(local / "open", os.O_RDWR) as descriptor:
         for name in ["open", "closed"]:
             (remote / name).unlink()
-        assert count_orphans(cluster) == 1
+        with expect_known_issue(
+            "an open FIFO looks like a cached name", applies=KERNEL_VERSION < (6, 18), is_race=True
+        ):
+            assert count_orphans(cluster) == 1
         assert os.fstat(descriptor).st_nlink == 0
     assert count_orphans(cluster) == 0

@@ -7,12 +7,10 @@ from pathlib import Path
 import pytest
 
 from harness.commands import wait_until
+from harness.known_issues import expect_known_issue
 from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 
 IN_MODIFY = 2
-needs_prune_notification = pytest.mark.xfail(
-    KERNEL_VERSION < (6, 18), reason="the descriptor cannot be told from a cached name"
-)
 
 
 def is_collected(cluster):
@@ -20,7 +18,7 @@ def is_collected(cluster):
     return cluster.get_status()["distinct_bytes"] == 0
 
 
-@pytest.mark.parametrize("host_index", [0, pytest.param(1, marks=needs_prune_notification)])
+@pytest.mark.parametrize("host_index", [0, 1])
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
 def test_an_unlinked_file_lasts_as_long_as_its_descriptor(cluster, mounts, removal, host_index):
     local, remote = mounts
@@ -36,10 +34,16 @@ def test_an_unlinked_file_lasts_as_long_as_its_descriptor(cluster, mounts, remov
             (mount / "empty").rename(mount / "file")
         else:
             (mount / "file").unlink()
-        for _ in range(2):
-            cluster.collect_garbage()
-            assert path.read_bytes() == b"data"
-            assert os.fstat(descriptor).st_nlink == 0
+        with expect_known_issue(
+            "the descriptor cannot be told from a cached name",
+            raises=OSError,
+            is_race=True,
+            applies=host_index == 1 and KERNEL_VERSION < (6, 18),
+        ):
+            for _ in range(2):
+                cluster.collect_garbage()
+                assert path.read_bytes() == b"data"
+                assert os.fstat(descriptor).st_nlink == 0
     wait_until(lambda: is_collected(cluster))
 
 

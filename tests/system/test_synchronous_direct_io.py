@@ -21,6 +21,7 @@ from harness.async_io import (
     write_with_ring,
 )
 from harness.files import MIB
+from harness.known_issues import expect_known_issue
 from harness.posix import expect_errno, open_descriptor, requires_root
 from test_asynchronous_writes import advances_position, open_without_ownership
 from test_killed_callers import EXPIRY_SECONDS, Job
@@ -36,14 +37,17 @@ def advances_position_of_extension(mounts):
 
 
 @pytest.fixture(params=[True, False], ids=["probed", "asynchronous"])
-def is_probed(request, cluster, mounts):
-    """Its tests are known issues of a mount with FUSE_ASYNC_DIO."""
-    if not (request.param and advances_position_of_extension(mounts)):
-        request.applymarker(pytest.mark.xfail(reason="direct I/O is asynchronous", strict=False))
+def is_asynchronous(request, cluster, mounts):
+    """Whether the mount has FUSE_ASYNC_DIO, with which the fixture's tests are known issues."""
+    is_synchronous = request.param and advances_position_of_extension(mounts)
     if not request.param:
         cluster.run_cluster_command("stop", "host-0")
         call_without_io_uring(cluster.start, "host-0")
-    return request.param
+    return not is_synchronous
+
+
+def expect_asynchronous_issue(is_asynchronous):
+    return expect_known_issue("direct I/O is asynchronous", is_race=True, applies=is_asynchronous)
 
 
 @pytest.mark.kernel
@@ -52,7 +56,7 @@ def test_probe_matches_the_kernel(mounts):
     assert advances_position(mounts, os.O_RDWR | os.O_DIRECT) == expected
 
 
-def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, is_probed):
+def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, is_asynchronous):
     (mounts[1] / "file").write_bytes(bytes(16))
     with (
         open_without_ownership(mounts, os.O_RDWR) as descriptor,
@@ -60,8 +64,9 @@ def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, i
         open_ring(log) as run_request,
     ):
         run_request(IORING_OP_WRITE, 0, b"record", FILE_POSITION, IOSQE_FIXED_FILE)
-        for _ in range(2):
-            assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
+        with expect_asynchronous_issue(is_asynchronous):
+            for _ in range(2):
+                assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
 
 
 @pytest.mark.kernel
@@ -103,7 +108,7 @@ def test_aligned_direct_overwrite_at_the_position_is_not_overwritten(mounts, dir
     assert (mounts[1] / "file").read_bytes().count(b"a") == PAGESIZE
 
 
-def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):
+def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_asynchronous):
     def measure_write_seconds():
         with open_ring() as run_request:
             timer = timeit.Timer(lambda: run_request(IORING_OP_WRITE, descriptor, b"record", 8))
@@ -117,7 +122,8 @@ def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):
                 for _ in range(500):
                     stack.enter_context(open_descriptor(os.devnull, os.O_RDONLY))
                 loaded_seconds.append(measure_write_seconds())
-    assert min(loaded_seconds) < 3 * min(baseline_seconds)
+    with expect_asynchronous_issue(is_asynchronous):
+        assert min(loaded_seconds) < 3 * min(baseline_seconds)
 
 
 @pytest.mark.usefixtures("direct_io_mode")

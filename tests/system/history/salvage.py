@@ -11,6 +11,8 @@ from history.workloads.streams import verify_stream
 from history.workloads.trees import STAGES
 
 EXPORT_DIRECTORY = "lost+found"
+# An inode whose name the damage has cost appears as "/<inode N>".
+DAMAGED_PATH_PATTERN = re.compile(r"journal damage affects /(.+): its later changes")
 
 
 def list_regular_files(root):
@@ -42,7 +44,7 @@ def describe_content(path):
 def record_salvage(recorder, host, log):
     """Runs in the root of the mount. Removes the exports, and returns the affected paths."""
     last_salvage_log = log.rpartition("this mount continues as journal")[2]
-    reported_paths = re.findall(r"journal damage affects /(\S+):", last_salvage_log)
+    reported_paths = DAMAGED_PATH_PATTERN.findall(last_salvage_log)
     damaged_paths = list(map(resolve_image_link, reported_paths))
     with recorder.record_call("salvage", host=host) as result:
         exports, record_ids, whole_ids, committed_digests = [], [], [], []
