@@ -83,8 +83,12 @@ Status CheckNodeRemoval(const ShardMap& map, const NodeReports& reports, NodeId 
                      "first delete files and run `hivefs gc --wait`, or run `hivefs node add`",
                      shard_count, name, FormatSize(byte_count));
   }
-  if (accepts_fewer_racks || CountRackBoundShards(next_map) == 0 ||
-      CountRackBoundShards(PredictPlacement(map, conditions)) != 0) {
+  if (accepts_fewer_racks || CountRackBoundShards(next_map) == 0) return {};
+  // A pool with too few racks has no tolerance to lose. One that lacks only space may regain it.
+  const ShardMap present_map = PredictPlacement(map, conditions);
+  if (CountShardsWithTooFewRacks(present_map) != 0) return {};
+  if (CountShardsWithTooFewRacks(next_map) == 0 &&
+      CountRackDependentShards(next_map) <= CountRackDependentShards(present_map)) {
     return {};
   }
   return MakeError(

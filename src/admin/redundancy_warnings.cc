@@ -101,6 +101,15 @@ void CheckPendingMoves(const PoolStatus& status, PoolWarnings& warnings) {
                       "replicas are about to move or to split", "Wait before you stop a node."});
 }
 
+std::string DescribeRequiredRacks(const ShardMap& map) {
+  if (const auto& code = map.erasure_code) {
+    return fmt::format("Add nodes, so that the pool has {} with at most {} of them in any rack.",
+                       code->GetFragmentCount(), code->parity_count);
+  }
+  return map.replica_count == 1 ? "A pool with one replica cannot survive the loss of a rack."
+                                : "Add nodes, so that the pool has at least three racks.";
+}
+
 void CheckRacks(const ShardMap& map, PoolWarnings& warnings) {
   if (const uint64_t shard_count = CountRackDependentShards(map); shard_count > 0) {
     warnings.push_back({"rack_shared", PoolHealth::kDegraded,
@@ -113,8 +122,7 @@ void CheckRacks(const ShardMap& map, PoolWarnings& warnings) {
         {"too_few_racks", PoolHealth::kDegraded,
          fmt::format("{} shards would stop with the loss of one rack, and no move prevents that",
                      shard_count),
-         map.replica_count == 1 ? "A pool with one replica cannot survive the loss of a rack."
-                                : "Add nodes, so that the pool has at least three racks."});
+         DescribeRequiredRacks(map)});
   }
 }
 

@@ -118,13 +118,25 @@ void Placer::EvacuateReplica(ShardInfo& shard, NodeId source, bool is_source_dea
   const size_t index = FindVoterIndex(shard, source);
   NodeId target = SelectNode(shard, index);
   if (!target && is_urgent) target = SelectNode(shard, index, /*margin=*/0);
-  if (!target) {
-    if (!IsBaseIndex(index)) RemoveExtraVoter(shard, source);
+  if (target) {
+    MoveReplica(shard, source, target);
+    if (is_source_dead && IsBaseIndex(index) && shard.leaving_nodes.size() == 1)
+      shard.substitute_node = target;
+  } else if (!IsBaseIndex(index)) {
+    RemoveExtraVoter(shard, source);
+  } else {
     return;
   }
-  MoveReplica(shard, source, target);
-  if (is_source_dead && IsBaseIndex(index) && shard.leaving_nodes.size() == 1)
-    shard.substitute_node = target;
+  RemoveRackDependentVoters(shard);
+}
+
+// A group that has lost one of five voters can have two of four in one rack. ResizeGroups would
+// shrink it only once all chunks of the pool have moved.
+void Placer::RemoveRackDependentVoters(ShardInfo& shard) {
+  ShardInfo base = shard;
+  base.nodes.resize(GetBaseVoters(map_, shard).size());
+  if (SurvivesRackLoss(map_, shard) || !SurvivesRackLoss(map_, base)) return;
+  while (shard.nodes.size() > base.nodes.size()) RemoveExtraVoter(shard, shard.nodes.back());
 }
 
 void Placer::UndoSubstitution(ShardInfo& shard) {
@@ -139,10 +151,7 @@ void Placer::RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
       continue;
     const size_t index = FindVoterIndex(shard, source);
     const NodeId target = SelectNode(shard, index);
-    if (!target ||
-        (!is_repairing && GetRackCost(shard, index, target) > GetRackCost(shard, index, source))) {
-      continue;
-    }
+    if (!target || (!is_repairing && WorsensRacks(shard, index, target))) continue;
     MoveReplica(shard, source, target);
     return;
   }
@@ -153,8 +162,7 @@ void Placer::RelieveSlowMember(ShardInfo& shard, NodeId source) {
     return;
   const size_t index = FindVoterIndex(shard, source);
   const NodeId target = SelectNode(shard, index);
-  if (target && GetRackCost(shard, index, target) <= GetRackCost(shard, index, source))
-    MoveReplica(shard, source, target);
+  if (target && !WorsensRacks(shard, index, target)) MoveReplica(shard, source, target);
 }
 
 bool Placer::StartRebalanceMove(bool only_for_racks) {
@@ -205,7 +213,7 @@ double Placer::GetHolderLoad(NodeId node, int64_t added_prefix_count) const {
 bool Placer::CanSucceedHolder(const ShardInfo& shard, NodeId source, NodeId target) const {
   const size_t index = FindVoterIndex(shard, source);
   if (Contains(GetBaseVoters(map_, shard), target) || excluded_targets_.contains(target) ||
-      GetRackCost(shard, index, target) > GetRackCost(shard, index, source) ||
+      WorsensRacks(shard, index, target) ||
       (!Contains(shard.nodes, target) &&
        CountExcessVoters(shard, target, source) > CountExcessVoters(shard, source, source))) {
     return false;
@@ -247,6 +255,23 @@ int64_t Placer::GetRackCost(const ShardInfo& shard, size_t index, NodeId node) c
   if (!IsBaseIndex(index)) return CountExcessVoters(shard, node, replaced);
   const int64_t peer_count = CountRackPeers(GetBaseVoters(map_, shard), node, replaced);
   return std::max<int64_t>(peer_count + 1 - max_base_count_per_rack_, 0);
+}
+
+// With two replicas, a hash selects the holders among the three base voters. So of two placements
+// with one GetRackCost, only one may have both copies in the same rack.
+bool Placer::WouldHoldersShareRack(const ShardInfo& shard, size_t index, NodeId node) const {
+  if (map_.replica_count != 2 || shard.positions || !IsBaseIndex(index)) return false;
+  ShardInfo moved = shard;
+  moved.nodes.resize(std::max(index + 1, shard.nodes.size()));
+  moved.nodes[index] = node;
+  return !HoldersSurviveRackLoss(map_, moved);
+}
+
+bool Placer::WorsensRacks(const ShardInfo& shard, size_t index, NodeId target) const {
+  const auto get_cost = [&](NodeId node) {
+    return std::pair(GetRackCost(shard, index, node), WouldHoldersShareRack(shard, index, node));
+  };
+  return get_cost(target) > get_cost(shard.nodes[index]);
 }
 
 // The members of `voters`, other than `excluded`, in the rack of `node`.
@@ -295,7 +320,7 @@ void Placer::CountReplicas(const ShardInfo& shard, int64_t increment) {
 NodeId Placer::SelectNode(const ShardInfo& shard, size_t index, double margin) {
   const NodeId replaced = GetVoter(shard, index);
   const auto peers = IsBaseIndex(index) ? GetBaseVoters(map_, shard) : std::span(shard.nodes);
-  std::vector<std::tuple<int64_t, int64_t, double, int64_t, NodeId>> costs;
+  std::vector<std::tuple<int64_t, bool, int64_t, double, int64_t, NodeId>> costs;
   for (const NodeId node : candidates_) {
     if (Contains(peers, node) || excluded_targets_.contains(node) ||
         (IsBaseIndex(index) ? !space_.HasSpace(node, shard.id, margin)
@@ -309,7 +334,7 @@ NodeId Placer::SelectNode(const ShardInfo& shard, size_t index, double margin) {
     const double load = is_weighted_ && IsBaseIndex(index)
                             ? GetHolderLoad(node, shard.range_end - shard.range_begin)
                             : static_cast<double>(GetVoterCount(node, index));
-    costs.emplace_back(GetRackCost(shard, index, node),
+    costs.emplace_back(GetRackCost(shard, index, node), WouldHoldersShareRack(shard, index, node),
                        CountExcessVoters(shard, rack_node, replaced), load, shared_count, node);
   }
   return costs.empty() ? NodeId{} : std::get<NodeId>(std::ranges::min(costs));
@@ -325,7 +350,7 @@ void Placer::AddVoters(ShardInfo& shard, size_t voter_count) {
     grown.nodes.push_back(node);
     if (grown.positions) grown.positions->push_back(node);
   }
-  if (SurvivesRackLoss(map_, shard.nodes) && !SurvivesRackLoss(map_, grown.nodes)) return;
+  if (SurvivesRackLoss(map_, shard) && !SurvivesRackLoss(map_, grown)) return;
   CountReplicas(shard, -1);
   shard = std::move(grown);
   CountReplicas(shard, 1);

@@ -25,7 +25,8 @@ class Placer {
   // Adds the extra voters that `shard` lacks, if all of its voters are candidates.
   void RegrowGroup(ShardInfo& shard);
   // A base voter stays if no candidate can replace it. An extra voter leaves in any case, so that
-  // no recovery waits for it. `is_urgent` lets the target use up its margin of free space.
+  // no recovery waits for it, and so do the others if they would tie `shard` to one rack.
+  // `is_urgent` lets the target use up its margin of free space.
   void EvacuateReplica(ShardInfo& shard, NodeId source, bool is_source_dead, bool is_urgent);
   // A node that returns already has most of the shard, so it needs less repair than its substitute.
   void UndoSubstitution(ShardInfo& shard);
@@ -65,6 +66,8 @@ class Placer {
   bool IsBaseIndex(size_t index) const { return index < max_base_count_; }
   bool HasOnlyCandidates(const ShardInfo& shard) const;
   int64_t GetRackCost(const ShardInfo& shard, size_t index, NodeId node) const;
+  bool WouldHoldersShareRack(const ShardInfo& shard, size_t index, NodeId node) const;
+  bool WorsensRacks(const ShardInfo& shard, size_t index, NodeId target) const;
   int64_t CountRackPeers(std::span<const NodeId> voters, NodeId node, NodeId excluded) const;
   int64_t CountExcessVoters(const ShardInfo& shard, NodeId node, NodeId replaced) const;
   int64_t GetVoterCount(NodeId node, size_t index);
@@ -74,6 +77,7 @@ class Placer {
   void GrowGroup(ShardInfo& shard);
   void AddVoters(ShardInfo& shard, size_t voter_count);
   void RemoveExtraVoter(ShardInfo& shard, NodeId node);
+  void RemoveRackDependentVoters(ShardInfo& shard);
   bool ShiftLeadership(NodeId source);
 
   const ShardMap& map_;

@@ -9,13 +9,16 @@
 namespace hivefs {
 
 std::vector<size_t> CountNodesPerRack(const ShardMap& map, const std::vector<NodeId>& nodes);
-// True if a majority of `voters` remains without any one rack.
-bool SurvivesRackLoss(const ShardMap& map, const std::vector<NodeId>& voters);
-// Counts the shards that would lose their majority with one rack, and that the pool's racks allow
-// to spread more widely.
+// True if the loss of any one rack leaves `shard` a majority of its voters, and enough holders to
+// read each of its chunks.
+bool SurvivesRackLoss(const ShardMap& map, const ShardInfo& shard);
+// The second condition alone. It holds for a shard that has no chunks.
+bool HoldersSurviveRackLoss(const ShardMap& map, const ShardInfo& shard);
+// Counts the shards that do not survive the loss of a rack, and that the pool's racks allow to
+// spread more widely.
 uint64_t CountRackDependentShards(const ShardMap& map);
-// Counts the other shards that would lose their majority with one rack. If no node has a rack, the
-// pool claims no such tolerance, and the result is 0.
+// Counts the other shards that do not survive the loss of a rack. If no node has a rack, the pool
+// claims no such tolerance, and the result is 0.
 uint64_t CountShardsWithTooFewRacks(const ShardMap& map);
 
 }  // namespace hivefs

@@ -30,6 +30,16 @@ def test_health_is_ok_with_three_racks_or_no_labels(start_cluster, rack_count):
     wait_until(lambda: cluster.get_status()["health"] == "ok")
 
 
+def test_a_removal_that_puts_too_many_fragments_in_one_rack_is_refused_and_reported(start_cluster):
+    cluster = start_cluster(nodes=6, racks=5, hosts=0, erasure_code="4+1", metadata_shards=2)
+    cluster.wait_until_healthy()
+    refusal = cluster.run_admin("node", "remove", "node-4", check=False)
+    assert refusal.returncode == 1 and "--accept-fewer-racks" in refusal.stderr
+    cluster.run_admin("node", "remove", "node-4", "--accept-fewer-racks")
+    wait_until(lambda: "too_few_racks" in list_warning_codes(cluster))
+    assert cluster.get_status()["health"] == "degraded"
+
+
 def test_a_nearly_full_pool_regains_its_voters_after_an_outage(start_cluster):
     options = {"node_capacity": "64MiB", "dead_node_timeout": "2s", "journal_size": "16MiB"}
     cluster = start_cluster(nodes=8, racks=4, hosts=1, **options)
