@@ -38,6 +38,13 @@ Task<std::optional<Value>> AwaitUnlessSignalled(LinuxEnvironment& environment,
 Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environment,
                                                           const FilesystemOptions& options) {
   constexpr Duration kTimeout = kDefaultStopTimeout + 4s;
+  constexpr Duration kLateStartDelay = 12s;  // Longer than the default --connect-timeout.
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    co_await SleepFor(kLateStartDelay);
+    spdlog::warn("not mounted yet: waiting for the nodes {}, or for the journal {}",
+                 fmt::join(options.node_addresses, ", "), options.journal_path);
+  });
   const TimePoint deadline = GetTime() + kTimeout;
   for (int attempt = 0;; ++attempt) {
     auto filesystem = co_await Filesystem::Start(environment, options);

@@ -75,6 +75,18 @@ def test_mount_service_recovers_when_all_of_its_processes_are_killed():
     assert get_mount_options() is None
 
 
+def test_job_after_the_mount_service_waits_for_a_late_pool():
+    run_shell("systemctl stop hivefs-node && systemctl start --no-block hivefs-mount@mnt-hive")
+    ordering = "--property=After=hivefs-mount@mnt-hive.service"
+    run_shell(f"systemd-run --no-block --unit=job {ordering} touch {MOUNT_POINT}/job")
+    wait_until(lambda: "not mounted yet" in run_shell("journalctl -u hivefs-mount@*").stdout, 90)
+    assert list(MOUNT_POINT.iterdir()) == []
+    run_shell("systemctl start hivefs-node")
+    wait_until(lambda: get_mount_options() and (MOUNT_POINT / "job").exists(), 90)
+    run_shell("systemctl stop hivefs-mount@mnt-hive")
+    assert list(MOUNT_POINT.iterdir()) == []
+
+
 def test_fstab_mount_takes_common_options_and_remounts():
     write_fstab("allow_other,lazytime,strictatime,nosymfollow")
     run_shell("mount -a && mount -a")
