@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 
 from harness.commands import run_command, wait_until
 from harness.files import write_file
@@ -52,6 +53,39 @@ def test_commits_and_unlocks_resume_with_a_renewed_credential(start_cluster, tmp
         pool.shutdown()
         with contextlib.suppress(OSError):
             os.close(descriptor)
+
+
+def test_a_running_mount_ignores_the_credential_of_another_host(cluster, mounts):
+    paths = [cluster.get_config_path(host).with_suffix(".pem") for host in ("host-1", "host-0")]
+    write_file(mounts[0] / "file", b"old")
+    shutil.copy(*paths)
+    cluster.kill("node-*")
+    cluster.start("node-*")
+    write_file(mounts[0] / "file", b"new")
+    cluster.drain(0, timeout=30)
+    assert (mounts[1] / "file").read_bytes() == b"new"
+    assert "but the running process is host host-0" in cluster.read_log("host-0")
+
+
+def test_calls_end_after_the_nodes_have_refused_one_of_them(cluster, mounts, tmp_path):
+    directories = [mounts[0] / str(index) for index in range(40)]
+    for directory in directories:
+        directory.mkdir()
+    wait_until(lambda: not cluster.list_owned_paths())
+    credential = cluster.get_config_path("node-0").with_suffix(".pem")
+    renewed = shutil.copy(credential, tmp_path / "renewed.pem")
+    cluster.run_admin("credential", "renew", renewed)
+    cluster.run_admin("credential", "revoke-older", renewed)
+    jobs = [subprocess.Popen(["mkdir", directory / "output"]) for directory in directories]
+    try:
+        time.sleep(1)
+        shutil.copy(renewed, credential)
+        wait_until(lambda: all(job.poll() is not None for job in jobs), 60)
+    finally:
+        cluster.kill("host-0")
+        exit_codes = [job.wait(30) for job in jobs]
+    are_present = [(mounts[1] / path.name / "output").exists() for path in directories]
+    assert are_present == [code == 0 for code in exit_codes]
 
 
 def test_a_lock_holder_exits_on_a_forgotten_host(cluster, mounts):

@@ -86,7 +86,16 @@ Status TlsHandshaker::ReplaceCredential(std::string_view pem) {
   if (is_authority_confirmed_ && info.authority_digest != authority_digest_) {
     return {ErrorCode::kPermissionDenied, "it belongs to another pool than the running process"};
   }
+  // Peers would accept its connections, and then refuse each request on them for good.
+  if (is_authority_confirmed_ &&
+      (info.identity.role != identity_.role || info.identity.name != identity_.name)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "it is that of {} {}, but the running process is {} {}",
+                     GetRoleName(info.identity.role), info.identity.name,
+                     GetRoleName(identity_.role), identity_.name);
+  }
   context_ = HIVEFS_TRY(CreateContext(bundle));
+  identity_ = info.identity;
   authority_digest_ = info.authority_digest;
   return {};
 }

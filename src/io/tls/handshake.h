@@ -42,6 +42,7 @@ class TlsHandshaker {
   Mutex mutex_;
   std::optional<std::string> last_read_pem_ ABSL_GUARDED_BY(mutex_);
   std::string authority_digest_ ABSL_GUARDED_BY(mutex_);
+  Identity identity_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_authority_confirmed_ = false;  // By a handshake with another process.
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_ ABSL_GUARDED_BY(mutex_);
   // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.

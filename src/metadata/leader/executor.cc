@@ -15,6 +15,9 @@ constexpr Duration kMaxBackoff = 200ms;
 
 // True if the attempt had no effect that a new one would repeat, and a new one may succeed.
 bool IsRetryable(const Status& status) {
+  // Another node has refused this one. As a stored outcome, the host would take it for a refusal of
+  // its own connection, and repeat the request for ever.
+  if (IsConnectionRefusal(status)) return true;
   switch (status.code()) {
     case ErrorCode::kConflict:
     case ErrorCode::kNotLeader:
