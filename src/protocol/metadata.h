@@ -32,6 +32,8 @@ namespace hivefs {
 inline constexpr Duration kLeaseDuration = 1s;  // From the time the request was first sent.
 inline constexpr Duration kOwnerSilenceTimeout = 1800ms;
 inline constexpr Duration kBusyOwnerTimeout = 1s;
+// An owner that answers but cannot drain counts as silent after this time. A host's read waits on.
+inline constexpr Duration kDrainTimeout = 20s;
 inline constexpr uint32_t kMaxReplyEntryCount = 1024;
 inline constexpr uint32_t kMaxReplyExtentCount = 4096;
 

@@ -44,6 +44,8 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, std::optional<uint64_t>
   if (!file->is_writable) co_return Status::FromErrno(EBADF);
   const HostInodePointer& inode = file->inode;
   const std::shared_ptr<FileContent> content = inode->content;
+  // Before this host's last change, the queue was waiting for the hive and not for an owner.
+  queue_time = GetTime() - std::max(GetTime() - queue_time, inode->last_change_time);
   BusyRetry retry(host_.options.write_wait - queue_time, std::move(interrupt));
   while (!inode->AcceptsRecords()) {
     const Status status = co_await ownership_.Acquire(inode, file->only_appends && byte_count > 0);

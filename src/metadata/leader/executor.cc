@@ -13,7 +13,11 @@ constexpr Duration kLockTimeout = 1s;
 constexpr Duration kMinBackoff = 2ms;
 constexpr Duration kMaxBackoff = 200ms;
 
-// True if the attempt had no effect that a new one would repeat, and a new one may succeed.
+// True if the attempt had no effect that a new one would repeat, and a new one may succeed.// The
+// caller of a mkdir holds the parent's lock, so it must not wait for an unrelated shard.
+constexpr Duration kAllocationTimeout = 2s;
+constexpr Duration kShardAvoidanceDuration = 30s;
+
 bool IsRetryable(const Status& status) {
   // Another node has refused this one. As a stored outcome, the host would take it for a refusal of
   // its own connection, and repeat the request for ever.
@@ -39,6 +43,25 @@ Outcome MakeOutcome(const Plan& plan) {
     }
   }
   return outcome;
+}
+
+// A rename between two links of one inode changes nothing. But its two entries were read at
+// different times, and another rename may have moved the inode from the first to the second. These
+// steps store the same entries again, and so conflict unless both have `entry` at one instant.
+void AddEntryChecks(const RenameOperation& rename, const StoredEntry& entry, Plan& plan) {
+  if (rename.parent == rename.new_parent && rename.name == rename.new_name) return;
+  plan.steps = {
+      EntryStep{rename.parent, rename.name, entry.inode, entry.inode, entry.type, rename.time},
+      EntryStep{rename.new_parent, rename.new_name, entry.inode, entry.inode, entry.type,
+                rename.time}};
+}
+
+// The retry of a create can arrive after its inode has been removed and collected. After an error,
+// the kernel would repeat the call, and so create the name a second time.
+void AddRemovedInode(const CreateOperation& create, ExecuteReply& reply) {
+  if (create.acquire || std::ranges::count(reply.inodes, reply.target, &Inode::id) > 0) return;
+  reply.inodes.push_back(MakeInode(create, reply.target, JournalId{}));
+  reply.inodes.back().attributes.link_count = 0;
 }
 
 void AddPermissionCheck(const PermissionCheck& check, Plan& plan) {
@@ -97,9 +120,11 @@ Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
     co_return MakeError(ErrorCode::kInvalidArgument, "a write must be a journal record");
   }
   Outcome outcome = HIVEFS_CO_TRY(co_await scope_.Submit(
-      [this, request = std::move(request)]() mutable { return ExecuteOnce(std::move(request)); }));
+      [this, request]() mutable { return ExecuteOnce(std::move(request)); }));
   HIVEFS_CO_TRY(outcome.status);
   outcome.reply.inodes = HIVEFS_CO_TRY(co_await ReadInodes(outcome.changed_inodes));
+  if (const auto* create = std::get_if<CreateOperation>(&request.operation))
+    AddRemovedInode(*create, outcome.reply);
   outcome.reply.gc_epoch = context_.tables.GetOpenEpoch();
   co_return std::move(outcome.reply);
 }
@@ -193,9 +218,12 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   }
   const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(key.mount.journal, local_steps));
   if (!remote_steps.empty() || plan.moves_directory) {
-    co_return co_await coordinator_.RunTransaction(
+    const Status status = co_await coordinator_.RunTransaction(
         {context_.replica.GetShardId(), {key, std::move(outcome)}, std::move(local_steps)},
         remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
+    if (create != nullptr && status.code() == ErrorCode::kTimeout)
+      AvoidShard(context_.GetShardOf(create->inode));
+    co_return status;
   }
   HIVEFS_CO_TRY(
       co_await context_.Propose(ExecuteCommand{key, std::move(local_steps), std::move(outcome)}));
@@ -222,7 +250,10 @@ Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
     co_return PlanProjectRoot(*create, entries.front());
   const uint32_t slot =
       context_.router.GetShardMap()->FindShard(context_.replica.GetShardId())->range_begin;
-  co_return PlanOperation(operation, entries, MakeInodeId(0, slot));
+  Plan plan = HIVEFS_CO_TRY(PlanOperation(operation, entries, MakeInodeId(0, slot)));
+  if (const auto* rename = std::get_if<RenameOperation>(&operation); rename && plan.steps.empty())
+    AddEntryChecks(*rename, entries.front(), plan);
+  co_return plan;
 }
 
 // The owner may remove the entry, as a full pool needs, or move it to one that stays hidden for at
@@ -248,9 +279,25 @@ Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& 
   co_return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry.inode);
 }
 
-// A directory goes to a random shard, and any other inode to the slot of its parent.
+// A directory goes to a random shard that answers, and any other inode to the slot of its parent.
 Task<Result<InodeId>> Executor::AllocateInode(const CreateOperation& create) {
-  const uint32_t slot = GetSlot(S_ISDIR(create.mode) ? InodeId{GenerateRandom()} : create.parent);
+  constexpr int kMaxSlotChoiceCount = 4;
+  for (int count = 0; S_ISDIR(create.mode) && count < kMaxSlotChoiceCount; ++count) {
+    const uint32_t slot = GetSlot(InodeId{GenerateRandom()});
+    const ShardId shard = context_.GetShardOf(MakeInodeId(0, slot));
+    if (GetTime() < serial_ranges_[shard].avoidance_end_time) continue;
+    if (auto inode = co_await AwaitFor(kAllocationTimeout, AllocateInodeInSlot(slot)))
+      co_return *std::move(inode);
+    AvoidShard(shard);
+  }
+  co_return co_await AllocateInodeInSlot(GetSlot(create.parent));
+}
+
+void Executor::AvoidShard(ShardId shard) {
+  serial_ranges_[shard].avoidance_end_time = GetTime() + kShardAvoidanceDuration;
+}
+
+Task<Result<InodeId>> Executor::AllocateInodeInSlot(uint32_t slot) {
   const ShardId shard = context_.GetShardOf(MakeInodeId(0, slot));
   SerialRange& range = serial_ranges_[shard];
   const Semaphore::Permit permit = co_await range.refill_mutex.Acquire();

@@ -30,6 +30,7 @@ class Executor {
     uint64_t next = 0;
     uint64_t end = 0;
     Semaphore refill_mutex{1};
+    TimePoint avoidance_end_time = TimePoint::min();  // Until then, the shard gets no directory.
   };
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
@@ -40,6 +41,8 @@ class Executor {
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);
   Task<Result<InodeId>> AllocateInode(const CreateOperation& create);
+  Task<Result<InodeId>> AllocateInodeInSlot(uint32_t slot);
+  void AvoidShard(ShardId shard);
   // Clears the way for local steps. They must be applied before the result is destroyed.
   Task<Result<std::unique_ptr<LeaseTable::Change>>> AdmitSteps(JournalId journal,
                                                                const Steps& steps);

@@ -3,8 +3,6 @@
 namespace hivefs::metadata {
 namespace {
 
-// An owner that answers but cannot drain counts as silent after this time. A host's read waits on.
-constexpr Duration kDrainTimeout = 20s;
 // A stalled owner can still release the inodes that have no uncommitted records.
 constexpr Duration kOutOfSpaceTimeout = 1s;
 constexpr Duration kMinRecallInterval = 2ms;

@@ -1,0 +1,120 @@
+// Requests that meet an outage, a lost reply or another request still take effect exactly once.
+
+#include "async/wait.h"
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+class DelayedRequestTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  explicit DelayedRequestTest(SimulatedClusterOptions options = {.metadata_shard_count = 6})
+      : OpenFileFixture(std::move(options)) {}
+
+  Future<Status> StartOnHost(size_t host_index, SimulatedHost::Application application) {
+    return tasks_.Submit([this, host_index, application] {
+      return cluster_.hosts()[host_index].RunApplication(application);
+    });
+  }
+
+  Status AwaitResult(Future<Status> future) {
+    return Await([&]() -> Task<Status> { co_return co_await future; }());
+  }
+
+  // Host 1 also lists the directory, so that no host owns it.
+  InodeId CreateSharedDirectory(const std::string& path) {
+    RunOnHost(0, [&](SimulatedMount& mount) { return mount.MakeDirectory(path); });
+    const InodeId inode = RunOnHost(1, [&](auto& mount) { return mount.ResolvePath(path); }).inode;
+    RunOnHost(1, [&](SimulatedMount& mount) { return mount.ListDirectory(inode); });
+    return inode;
+  }
+
+  TaskScope tasks_;
+};
+
+TEST_F(DelayedRequestTest, TwoOppositeExchangesRestoreBothNames) {
+  simulator_.fabric().latency() = {.minimum = 5ms, .maximum = 30ms};
+  for (int round = 0; round < 40; ++round) {
+    std::array<std::string, 2> paths;
+    for (size_t index = 0; index < paths.size(); ++index) {
+      const std::string directory = fmt::format("/{}-{}", round, index);
+      CreateSharedDirectory(directory);
+      paths[index] = directory + "/name";
+      CommitFile(0, paths[index], paths[index]);
+    }
+    simulator_.RunFor(3s);
+    std::vector<Future<Status>> calls;
+    for (const size_t index : {0, 1}) {
+      calls.push_back(StartOnHost(index, [&paths, index](SimulatedMount& mount) {
+        return mount.Rename(paths[index], paths[1 - index], RenameMode::kExchange);
+      }));
+    }
+    for (const Future<Status>& call : calls) ASSERT_OK(AwaitResult(call));
+    ASSERT_EQ(ReadPath(0, paths[0]), paths[0]);
+  }
+}
+
+TEST_F(DelayedRequestTest, ASymlinkSucceedsAlthoughItIsCollectedBeforeItsReply) {
+  const InodeId directory = CreateSharedDirectory("/queue");
+  simulator_.RunFor(3s);
+  RunOnHost(0, [&](SimulatedMount& mount) { return mount.ListDirectory(directory); });
+  const std::string& host_name = cluster_.hosts()[0].name();
+  for (const SimulatedNode& node : cluster_.nodes())
+    simulator_.fabric().BlockLink(node.name(), host_name);
+  const Future<Status> call = StartOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    co_return (co_await mount.filesystem().MakeSymlink({}, directory, "job", "target")).status();
+  });
+  simulator_.RunFor(3s);
+  simulator_.fabric().Isolate(host_name);
+  RunOnHost(1, [](SimulatedMount& mount) { return mount.Remove("/queue/job"); });
+  simulator_.RunFor(100s);
+  simulator_.fabric().HealAll();
+  EXPECT_OK(AwaitResult(call));
+  EXPECT_TRUE(RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); }).empty());
+}
+
+TEST_F(DelayedRequestTest, AnOutageOfTheHiveDoesNotUseUpTheWaitForAnOwner) {
+  const TestFile owner = OpenPath(1, "/file");
+  DrainHost(1);
+  const InodeId inode = RunOnHost(0, [](auto& mount) { return mount.ResolvePath("/file"); }).inode;
+  const Future<Status> call = StartOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    AttributeChange change;
+    change.size = 1;
+    co_return (co_await mount.filesystem().SetAttributes({}, inode, change)).status();
+  });
+  simulator_.RunFor(1s);
+  for (SimulatedNode& node : cluster_.nodes()) node.process().Pause();
+  simulator_.RunFor(60s);
+  for (SimulatedNode& node : cluster_.nodes()) node.process().Resume();
+  simulator_.RunFor(8s);
+  CloseFile(owner);
+  EXPECT_OK(AwaitResult(call));
+}
+
+class UnavailableShardTest : public DelayedRequestTest {
+ protected:
+  UnavailableShardTest() : DelayedRequestTest({.node_count = 9, .metadata_shard_count = 18}) {}
+};
+
+TEST_F(UnavailableShardTest, NewDirectoriesGoToAvailableShards) {
+  CreateSharedDirectory("/first");
+  const std::shared_ptr<const ShardMap> map = cluster_.router().GetShardMap();
+  const std::vector<NodeId>& root_nodes = map->GetMetadataShard(kRootInode).nodes;
+  const auto is_unrelated = [&](NodeId node) { return std::ranges::count(root_nodes, node) == 0; };
+  ASSERT_TRUE(std::ranges::any_of(map->metadata_shards, [&](const ShardInfo& shard) {
+    return std::ranges::count_if(shard.nodes, is_unrelated) >= 3;
+  }));
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (is_unrelated(node.GetInfo().id)) node.process().Kill();
+  }
+  const Future<Status> calls = StartOnHost(1, [](SimulatedMount& mount) -> Task<Status> {
+    for (int index = 0; index < 60; ++index)
+      HIVEFS_CO_TRY(co_await mount.MakeDirectory(fmt::format("/{}", index)));
+    co_return Status();
+  });
+  const std::optional<Status> status = Await(AwaitFor(60s, calls));
+  EXPECT_OK(status.value_or(Status(ErrorCode::kTimeout, "a mkdir still waits")));
+}
+
+}  // namespace
+}  // namespace hivefs
