@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.commands import wait_until
 from harness.files import MIB, generate_bytes, hash_file, write_file
 
 pytestmark = [pytest.mark.kernel, pytest.mark.sanitized]
@@ -31,10 +32,15 @@ def test_concurrent_large_writes_beside_killed_writers_keep_their_bytes(cluster,
             thread_names.update(list_thread_names(mount_pid))
             process.kill()
 
-    with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        results = [executor.submit(write_blocks, index) for index in range(WRITER_COUNT)]
-        while not all(result.done() for result in results):
-            kill_writer(mounts[0] / "killed")
-    assert "fuse-reader" in thread_names.union(list_thread_names(mount_pid))
-    for index, result in enumerate(results):
-        assert hash_file(mounts[1] / f"file-{index}") == result.result()
+    def run_round():
+        """Returns whether the writes have overlapped enough to start a second reading thread."""
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            results = [executor.submit(write_blocks, index) for index in range(WRITER_COUNT)]
+            while not all(result.done() for result in results):
+                kill_writer(mounts[0] / "killed")
+        thread_names.update(list_thread_names(mount_pid))
+        for index, result in enumerate(results):
+            assert hash_file(mounts[1] / f"file-{index}") == result.result()
+        return "fuse-reader" in thread_names
+
+    wait_until(run_round, timeout=120)
