@@ -1,6 +1,7 @@
 #include "audit/pool_audit.h"
 
 #include "async/semaphore.h"
+#include "audit/container_search.h"
 #include "audit/namespace_audit.h"
 #include "protocol/control.h"
 #include "protocol/replica_comparison.h"
@@ -77,7 +78,8 @@ Task<Result<AuditFindings>> AuditShards(ShardRouter& router, AuditShardRequest r
 
 // Fails with kFailedPrecondition if the hold was lost, as in a change of the control leader.
 Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep, uint32_t page_count,
-                                          const std::function<void(std::string)>& report_step) {
+                                          const std::function<void(std::string)>& report_step,
+                                          audit::UnsearchedNodes& unsearched_nodes) {
   const HoldGcRequest hold{GenerateRandom(), kHoldDurationMs};
   report_step("delivering reference counts");
   const uint64_t epoch = HIVEFS_CO_TRY(co_await router.Call(kControlShard, hold)).epoch;
@@ -87,6 +89,8 @@ Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep, uin
       co_await SleepFor(kHoldRenewalInterval);
     } while ((co_await router.Call(kControlShard, hold)).ok());
   });
+  // This follows the hold, which waits for the recount after a loss.
+  unsearched_nodes = co_await audit::ListUnsearchedNodes(router);
   Result<AuditFindings> findings = co_await AuditShards(
       router, {{hold.holder_id, epoch}, {}, is_deep, {}, page_count}, report_step);
   renewal.CancelAll();
@@ -97,6 +101,29 @@ Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep, uin
                         "garbage collection left epoch {} during the audit", epoch);
   }
   co_return findings;
+}
+
+// A chunk counts as missing only if the nodes of its shard have searched their containers for it.
+Task<Result<AuditFindings>> AuditAndSearch(ShardRouter& router, bool is_deep, uint32_t page_count,
+                                           const std::function<void(std::string)>& report_step) {
+  std::optional<audit::UnsearchedNodes> failed_nodes;  // Of the search that preceded the audit.
+  for (int failure_count = 0;;) {
+    audit::UnsearchedNodes nodes;
+    Result<AuditFindings> findings =
+        co_await AuditOneEpoch(router, is_deep, page_count, report_step, nodes);
+    if (findings.status().code() == ErrorCode::kFailedPrecondition &&
+        ++failure_count < kMaxAttemptCount)
+      continue;
+    if (!findings.ok() || findings->missing_chunks == 0) co_return findings;
+    if (!failed_nodes) {
+      report_step("searching the containers for the missing chunks");
+      const bool is_outdated = co_await audit::SearchContainers(router, nodes);
+      failed_nodes = std::move(nodes);
+      if (is_outdated) continue;
+    }
+    audit::MarkUnsearchedChunks(*router.GetShardMap(), *failed_nodes, *findings);
+    co_return findings;
+  }
 }
 
 Task<Status> FindFilesOfShard(ShardRouter& router, ShardId shard, FindChunkUsersRequest request,
@@ -155,13 +182,8 @@ Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
     report_step("comparing the replicas");
     replica_problems = HIVEFS_CO_TRY(co_await CompareAllReplicas(router));
   }
-  Result<AuditFindings> findings = co_await AuditOneEpoch(router, is_deep, page_count, report_step);
-  for (int attempt = 1;
-       attempt < kMaxAttemptCount && findings.status().code() == ErrorCode::kFailedPrecondition;
-       ++attempt) {
-    findings = co_await AuditOneEpoch(router, is_deep, page_count, report_step);
-  }
-  PoolAudit result{HIVEFS_CO_TRY(std::move(findings))};
+  PoolAudit result{
+      HIVEFS_CO_TRY(co_await AuditAndSearch(router, is_deep, page_count, report_step))};
   result.findings.replica_problems = std::move(replica_problems);
   report_step("finding the affected paths");
   HIVEFS_CO_TRY(co_await audit::ConfirmSuspectInodes(router, result.findings, repair_time));

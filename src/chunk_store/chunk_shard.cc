@@ -163,7 +163,8 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .unconverted_count = context_.is_coded
                                ? estimate_total(summary.GetCodingSummary().unconverted_count)
                                : Extension<uint64_t>(),
-      .is_estimate = is_estimate ? Extension<bool>(true) : std::nullopt};
+      .is_estimate = is_estimate ? Extension<bool>(true) : std::nullopt,
+      .recount_epoch = summary.recount_epoch != 0 ? summary.recount_epoch : Extension<uint64_t>()};
 }
 
 Task<Status> ChunkShard::Settle(bool scrubs) {

@@ -84,6 +84,12 @@ class ChunkStoreImpl final : public ChunkStore {
     scope_.Spawn([this]() -> Task<> {
       for (;; co_await SleepFor(kMaintenanceInterval)) co_await verifier_.RecordEpochAfterLosses();
     });
+    handlers_.push_back(node_.router.GetEndpoint().Serve<SearchContainersRequest>(
+        ShardId{},
+        [this](const Identity& /*caller*/, SearchContainersRequest) -> Task<Result<EmptyReply>> {
+          HIVEFS_CO_TRY(co_await verifier_.SearchContainers(compactor_.GetPassMutex()));
+          co_return EmptyReply{};
+        }));
     scope_.Spawn([this]() -> Task<> {
       while (true) {
         co_await SleepFor(kMaintenanceInterval);
@@ -139,6 +145,8 @@ class ChunkStoreImpl final : public ChunkStore {
       statistics.stored_bytes += shard->stored_bytes;
       statistics.shards.push_back(*shard);
     }
+    if (verifier_.HasUnverifiedContainers(statistics.shards))
+      statistics.has_unverified_containers = true;
     co_return statistics;
   }
 

@@ -153,6 +153,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   urgent_pass_count_ += is_urgent ? 1 : 0;
   const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
   const Semaphore::Permit lock = co_await mutex_.Acquire();
+  co_await verifier_.DetectLosses();
   if (is_urgent) retry_times_.clear();
   const ChunkSpace space = node_.containers.GetSpace();
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
@@ -367,6 +368,8 @@ Task<uint64_t> ContainerCompactor::VisitAllLocations(ContainerId container, Copy
 Task<> ContainerCompactor::RemoveEmptyContainers() {
   ContainerTable& table = node_.containers;
   std::vector<ContainerSummary> containers = table.ListContainers();
+  // A replica counts a loss before it drops the locations that its new index lacks.
+  co_await verifier_.DetectLosses();
   std::erase_if(containers, [&](const ContainerSummary& container) {
     return container.is_pinned || container.live_bytes != 0 || !table.IsAvailable(container.id) ||
            !verifier_.IsVerified(container.id);

@@ -6,6 +6,7 @@
 #include "chunk_store/coding/orphan_records.h"
 #include "chunk_store/stored_rows.h"
 #include "protocol/control.h"
+#include "protocol/shard_split.h"
 #include "raft/types.h"
 
 namespace hivefs {
@@ -33,6 +34,11 @@ struct EpochAfterLoss {
 // A recount raises swept_epoch before it has delivered any count.
 bool HasCountedEpoch(const ChunkShardStatistics& shard, uint64_t epoch) {
   return shard.swept_epoch >= epoch && !shard.is_recounting;
+}
+
+// True for an unreadable container, and for an orphan that the other members cannot complete.
+bool IsPermanentSearchError(const Status& status) {
+  return status.code() == ErrorCode::kErrno || status.code() == ErrorCode::kConflict;
 }
 
 std::vector<ChunkHash> GetRecordHashes(const Records& records) {
@@ -219,6 +225,68 @@ void ContainerVerifier::AddRecoveredContainers() {
   }
 }
 
+bool ContainerVerifier::HasNewLoss(const ChunkShardStatistics& replica) const {
+  DetectedLosses losses;
+  // A child inherits both numbers from its parent.
+  for (ShardId shard = replica.shard; shard; shard = GetParentShard(shard)) {
+    const auto entry = detected_losses_.find(shard);
+    if (entry == detected_losses_.end()) continue;
+    losses = entry->second;
+    break;
+  }
+  return replica.data_loss_count > losses.data_loss_count ||
+         replica.recount_epoch.value_or(0) > losses.recount_epoch;
+}
+
+std::vector<ContainerId> ContainerVerifier::ListUnverifiedContainers() const {
+  std::vector<ContainerId> containers;
+  for (const auto& [container, evidence] : unverified_) {
+    if (node_.containers.IsAvailable(container)) containers.push_back(container);
+  }
+  return containers;
+}
+
+bool ContainerVerifier::HasUnverifiedContainers(
+    const std::vector<ChunkShardStatistics>& replicas) const {
+  return std::ranges::any_of(replicas,
+                             [this](const auto& replica) { return HasNewLoss(replica); }) ||
+         std::ranges::any_of(unverified_, [this](const auto& entry) {
+           return node_.containers.IsAvailable(entry.first);
+         });
+}
+
+Task<> ContainerVerifier::DetectLosses() {
+  const auto replicas = co_await registry_.RunOnAllShards(
+      [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
+  bool has_new_loss = false;
+  for (const std::optional<ChunkShardStatistics>& replica : replicas) {
+    if (!replica || !HasNewLoss(*replica)) continue;
+    detected_losses_[replica->shard] = {replica->data_loss_count,
+                                        replica->recount_epoch.value_or(0)};
+    has_new_loss = true;
+  }
+  if (!has_new_loss) co_return;
+  for (const ContainerSummary& container : node_.containers.ListContainers()) {
+    // The file of a new container may not exist yet.
+    if (container.is_pinned && container.size == 0) continue;
+    unverified_.insert_or_assign(container.id, Evidence::kNone);
+  }
+}
+
+Task<Status> ContainerVerifier::SearchContainers(Semaphore& compaction_mutex) {
+  const Semaphore::Permit lock = co_await compaction_mutex.Acquire();
+  co_await DetectLosses();
+  if (co_await WaitForEvidence() != Evidence::kGarbage) {
+    co_return Status(ErrorCode::kTimeout,
+                     "its replicas lack the current reference counts; repeat the command");
+  }
+  for (const ContainerId container : ListUnverifiedContainers()) {
+    const Status status = co_await VerifyContainer(container, Evidence::kGarbage);
+    if (!IsPermanentSearchError(status)) HIVEFS_CO_TRY(status);
+  }
+  co_return Status();
+}
+
 Task<> ContainerVerifier::FetchRequiredEpoch() {
   while (true) {
     const auto status = co_await node_.router.Call(kControlShard, GetControlStatusRequest{});
@@ -231,7 +299,8 @@ Task<> ContainerVerifier::FetchRequiredEpoch() {
 }
 
 // A replica that has swept required_epoch_ has applied every entry that committed before this
-// process started, and has counted every reference of that time.
+// process started, and has counted every reference of that time. After a loss, it must also have
+// swept an epoch that started later.
 Task<Evidence> ContainerVerifier::GetEvidence() {
   bool is_current = is_placement_confirmed_;
   bool lacks_copies = false;
@@ -247,6 +316,10 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
       co_return Evidence::kNone;
     if (is_leaving) leaving_shards.insert(shard->shard);
     is_current = is_current && (is_leaving || HasCountedEpoch(*shard, required_epoch_));
+    if (is_current && !is_leaving && shard->data_loss_count != 0) {
+      const uint64_t epoch = co_await FindEpochAfterLoss(shard->shard, shard->data_loss_count);
+      is_current = epoch != 0 && HasCountedEpoch(*shard, epoch);
+    }
     lacks_copies = lacks_copies || is_leaving || shard->repair_count > 0;
   }
   if (is_current) is_current = co_await HaveLeadersSwept(leaving_shards, required_epoch_);
@@ -403,8 +476,7 @@ Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
     if (container.is_pinned && container.size == 0) continue;  // Its file may not exist yet.
     const Status status = co_await AdoptRecords(container.id, Evidence::kGarbage, epoch, shards);
     // An orphan that remains blocks the move like an unreadable container, until the next scan.
-    if (status.code() != ErrorCode::kErrno && status.code() != ErrorCode::kConflict)
-      HIVEFS_CO_TRY(status);
+    if (!IsPermanentSearchError(status)) HIVEFS_CO_TRY(status);
     has_unreadable_containers |= !status.ok();
   }
   next_rescan_time_ = GetTime() + kEpochRequestInterval;

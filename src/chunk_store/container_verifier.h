@@ -11,7 +11,8 @@ namespace hivefs {
 // A container that existed before this process may hold chunks that no location names and that the
 // pool still needs: the key-value store may be new or a restored copy, or the container's disk may
 // have been absent for a while. So it is compacted only after its records have been compared with
-// current indexes, and the needed ones have been adopted. Runs on the main loop.
+// current indexes, and the needed ones have been adopted. The same applies to all containers once a
+// shard has lost entries, because its new index may lack their chunks. Runs on the main loop.
 class ContainerVerifier {
  public:
   // What the indexes can prove. For kGarbage, a leaving replica uses its leader's.
@@ -32,6 +33,13 @@ class ContainerVerifier {
   void ConfirmPlacement() { is_placement_confirmed_ = true; }
 
   bool IsVerified(ContainerId container) const { return !unverified_.contains(container); }
+  // `replicas` is a fresh sample, which may show a loss before DetectLosses does.
+  bool HasUnverifiedContainers(const std::vector<ChunkShardStatistics>& replicas) const;
+  // Makes all containers unverified if a replica has counted a loss or recounted since the last
+  // call. The caller holds the compaction mutex.
+  Task<> DetectLosses();
+  // Verifies all containers. It skips one that is unreadable, or has fragments that do not decode.
+  Task<Status> SearchContainers(Semaphore& compaction_mutex);
   // Requests a GC epoch if kGarbage needs one, because an idle or full pool starts none.
   Task<Evidence> RequestEvidence();
   // Also waits a few seconds for that epoch.
@@ -46,6 +54,14 @@ class ContainerVerifier {
   uint64_t GetAdoptedCount() const { return adopted_count_; }
 
  private:
+  // A loss in a metadata shard shows in a chunk shard only as a recount.
+  struct DetectedLosses {
+    uint64_t data_loss_count = 0;
+    uint64_t recount_epoch = 0;
+  };
+
+  bool HasNewLoss(const ChunkShardStatistics& replica) const;
+  std::vector<ContainerId> ListUnverifiedContainers() const;
   Task<Evidence> GetEvidence();
   Task<bool> HaveLeadersSwept(std::set<ShardId> shards, uint64_t epoch);
   // Returns the leader's data_loss_count for each leaving replica that needs a scan.
@@ -62,6 +78,7 @@ class ContainerVerifier {
   ChunkNodeContext& node_;
   ChunkShardRegistry& registry_;
   std::map<ContainerId, Evidence> unverified_;  // With the evidence of the last comparison.
+  std::map<ShardId, DetectedLosses> detected_losses_;
   uint64_t required_epoch_ = UINT64_MAX;
   TimePoint next_request_time_;
   TimePoint next_rescan_time_;

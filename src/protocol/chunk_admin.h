@@ -51,6 +51,7 @@ struct ChunkShardStatistics {
   Extension<uint64_t> unconverted_count;
   // Present after a split, until the totals and the held chunks have been counted again.
   Extension<bool> is_estimate;
+  Extension<uint64_t> recount_epoch;  // The latest that has recounted the references, if one has.
 };
 
 // To the leader.
@@ -89,6 +90,7 @@ struct ChunkNodeStatistics {
   Extension<uint32_t> upload_wait_ms;
   // See MemberDelays. Only a control leader of release 0.4.0 reads it.
   Extension<std::vector<NodeId>> delaying_members;
+  Extension<bool> has_unverified_containers;  // Present if SearchContainersRequest has work.
 };
 
 // To a node (ShardId 0).
@@ -120,6 +122,14 @@ struct SettleChunksRequest {
   using Reply = SettleChunksReply;
 
   bool scrubs = false;  // First verifies every held chunk.
+};
+
+// To a node (ShardId 0) that reports has_unverified_containers. It reads the record headers of
+// those containers, and stores the chunks that files use and that the indexes or its own locations
+// lack.
+struct SearchContainersRequest {
+  static constexpr Method kMethod{"chunk.SearchContainers", kAdminRoles};
+  using Reply = EmptyReply;
 };
 
 // The first disk of a node has its log and its key-value store.

@@ -61,19 +61,19 @@ constexpr auto kChecks = MakeChecks<
     ReadChunksRequest, ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest,
     RegisterRequest, RemoveNodeRequest, RenewLeaseRequest, metadata::ResolveEntryRequest,
     metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest, SealRequest,
-    SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
-    metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
-    RaftHistoryRequest, RaftMarkVerifiedRequest, AnnounceStopRequest, InspectEntriesRequest,
-    ListOtherMountsRequest, CreateProjectDirectoryRequest, RemoveProjectRootRequest,
-    GetShardUsageRequest, AddProjectRequest, ChangeProjectRequest, ListProjectsRequest,
-    GetQuotaStatesRequest, DropRetainedFilesRequest, CreateSnapshotRequest, RemoveSnapshotRequest,
-    HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest, ListSnapshotNamesRequest,
-    BeginCutRequest, CutRequest, ListShardSnapshotsRequest, AuditSnapshotsRequest,
-    SnapshotLookupRequest, ReadSnapshotDirectoryRequest, GetSnapshotExtentsRequest,
-    ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest, VerifySnapshotLinksRequest,
-    BeginImportRequest, SetMirrorStateRequest, PrepareImportRequest, ImportRowsRequest,
-    ListChangedRowsRequest, ReadTreeInodesRequest, AddDiskRequest, DrainDiskRequest,
-    ListDisksRequest>();
+    SearchContainersRequest, SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest,
+    UploadRequest, metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest,
+    RaftDiscardRequest, RaftHistoryRequest, RaftMarkVerifiedRequest, AnnounceStopRequest,
+    InspectEntriesRequest, ListOtherMountsRequest, CreateProjectDirectoryRequest,
+    RemoveProjectRootRequest, GetShardUsageRequest, AddProjectRequest, ChangeProjectRequest,
+    ListProjectsRequest, GetQuotaStatesRequest, DropRetainedFilesRequest, CreateSnapshotRequest,
+    RemoveSnapshotRequest, HoldSnapshotRequest, SetSnapshotScheduleRequest, ListSnapshotsRequest,
+    ListSnapshotNamesRequest, BeginCutRequest, CutRequest, ListShardSnapshotsRequest,
+    AuditSnapshotsRequest, SnapshotLookupRequest, ReadSnapshotDirectoryRequest,
+    GetSnapshotExtentsRequest, ListSnapshotChangesRequest, LocateSnapshotDirectoriesRequest,
+    VerifySnapshotLinksRequest, BeginImportRequest, SetMirrorStateRequest, PrepareImportRequest,
+    ImportRowsRequest, ListChangedRowsRequest, ReadTreeInodesRequest, AddDiskRequest,
+    DrainDiskRequest, ListDisksRequest>();
 
 }  // namespace
 
