@@ -27,3 +27,4 @@ In a Raft test of these steps, node 1 leads with an empty log in term 4294967297
 **A second window.** A replica behind its floor refreshes it every second, and each refresh begins without responses. A confirmation in that round trip discarded the floor of a running voter.
 It is now skipped until the floor's reporter has left a refresh unanswered for 2 s (`ConfirmDiskKeepsVoteFloorUntilItsReporterStaysSilent`).
 The first form counted from the reporter's last response, which is old while a leader sends a snapshot; a review found that. It also found that a confirmation without `--accept-data-loss` checked for a loss only before it acted, and could count one. A node that is silent for longer looks like the dead one whose loss the operator accepts.
+That timeout did not cover a first recovery, and the rule of [bug 2101](2101-repeated-confirm-disk-erased-a-running-replica.md) has replaced it and its test.

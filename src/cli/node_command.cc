@@ -5,6 +5,7 @@
 #include "cli/node_run_command.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
+#include "control/node_survey.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -130,10 +131,21 @@ Task<bool> AcceptAnyMinority(ShardRouter& /*router*/, std::string /*config_path*
 
 Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
   const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
-  const ConfirmDiskReply reply = HIVEFS_CO_TRY(co_await CallNode(
-      router.GetEndpoint(), node, ConfirmDiskRequest{arguments.accept_data_loss, node.id},
-      GetTime() + kCommandTimeout));
+  // A partition may separate `node` from a surviving node that `hivefs status` shows as up.
+  ConfirmDiskRequest request{arguments.accept_data_loss, node.id, std::vector<NodeId>()};
+  for (const auto& [id, shards] : co_await FindRunningNodes(router))
+    request.running_nodes->push_back(id);
+  const ConfirmDiskReply reply = HIVEFS_CO_TRY(
+      co_await CallNode(router.GetEndpoint(), node, request, GetTime() + kCommandTimeout));
   fmt::print("{} replicas on {} have stopped waiting.\n", reply.replica_count, node.name);
+  if (reply.awaited_live_nodes) {
+    fmt::print(
+        "Others still wait for an answer from {}. A running node may have the remaining replicas, "
+        "so check its log and its link to {}, and repeat the command. Stop such a node only to "
+        "give "
+        "up its replicas too.\n",
+        fmt::join(*reply.awaited_live_nodes, ", "), node.name);
+  }
   if (reply.silent_successors) {
     fmt::print(
         "Others still wait for {}, which may have newer replicas. Start these nodes, with empty "

@@ -99,6 +99,8 @@ struct ConfirmDiskReply {
   uint64_t replica_count = 0;  // Those that were waiting.
   // The names of the nodes for which skipped replicas still wait.
   Extension<std::vector<std::string>> silent_successors;
+  // The names of the running nodes whose response other skipped replicas lack.
+  Extension<std::vector<std::string>> awaited_live_nodes;
 };
 
 // See RaftHost::ConfirmDisk.
@@ -107,7 +109,8 @@ struct ConfirmDiskRequest {
   using Reply = ConfirmDiskReply;
 
   bool accept_data_loss = false;
-  NodeId node;  // If it is set, another node refuses the request.
+  NodeId node;                                   // If it is set, another node refuses the request.
+  Extension<std::vector<NodeId>> running_nodes;  // Those that the caller has reached.
 };
 
 // States that the pool is new, so that the node may create the shards of which it is the only

@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kAcceptedLossKey = "L";
 constexpr const char* kPendingAuditKey = "M";
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kControlStatusTimeout = 1s;
 constexpr Duration kRestorePollInterval = 50ms;
 
 }  // namespace
@@ -43,7 +44,20 @@ Task<Status> DataLossReporter::RecordLoss(bool is_accepted) {
   store_.Write({.values = {{kPendingAuditKey, ""}}});
   if (is_accepted) store_.Write({.values = {{kAcceptedLossKey, ""}}});
   loss_accepted_.NotifyAll();
-  co_return co_await store_.Flush();
+  HIVEFS_CO_TRY(co_await store_.Flush());
+  has_accepted_loss_ |= is_accepted;
+  co_return Status();
+}
+
+Task<Status> DataLossReporter::AcceptUndetectedLoss() {
+  if (has_accepted_loss_) {
+    if (store_.Get(kAcceptedLossKey)) co_return Status();  // The control group will learn of it.
+    const Result<ControlStatus> status = co_await router_.Call(
+        kControlShard, GetControlStatusRequest{}, GetTime() + kControlStatusTimeout);
+    if (!status.ok() || status->gc_error.find("--accept-data-loss") == std::string::npos)
+      co_return Status();
+  }
+  co_return co_await RecordLoss(/*is_accepted=*/true);
 }
 
 Task<> DataLossReporter::ReportLosses() {

@@ -20,6 +20,9 @@ class DataLossReporter {
 
   // Only an accepted loss causes a recount.
   Task<Status> RecordLoss(bool is_accepted);
+  // Accepts a loss for which no replica waits: that of the later nodes of a restore, or of entries
+  // that GC misses. Once this process has accepted a loss, only an error of GC justifies another.
+  Task<Status> AcceptUndetectedLoss();
   // Starts the audits, but no recount, if this node's restore turns out to be that of a majority.
   void WatchRestore(const RestoreDetector& detector, RaftHost& raft);
   AcceptedLossState state() const { return state_; }
@@ -31,6 +34,7 @@ class DataLossReporter {
   ShardRouter& router_;
   AcceptedLossState state_ = AcceptedLossState::kNone;
   uint64_t accepted_loss_count_ = 0;
+  bool has_accepted_loss_ = false;
   Notifier loss_accepted_;
   TaskScope tasks_;
 };

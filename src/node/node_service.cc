@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "audit/audit_service.h"
+#include "control/node_survey.h"
 #include "node/level_service.h"
 #include "protocol/shard_split.h"
 #include "rpc/fan_out.h"
@@ -15,12 +16,24 @@ constexpr Duration kRepairSampleInterval = 2s;
 constexpr Duration kPeerMapTimeout = 1s;
 // Enough for the replicas to ask the nodes of a new map.
 constexpr Duration kNewMapDelay = 2s;
+// With one more survey of the nodes, a ConfirmDiskRequest still ends within kCommandTimeout.
+constexpr Duration kLiveNodeResponseTimeout = 10s;
+constexpr Duration kLiveNodePollInterval = 200ms;
 
 // Under an outdated map, emptied nodes would bootstrap a group that has moved to other nodes.
 Task<> AdoptNewestPeerMap(ShardRouter& router) {
   const auto map = router.GetShardMap();
   co_await FetchNewestShardMap(router, kPeerMapTimeout);
   if (router.GetShardMap() != map) co_await SleepFor(kNewMapDelay);
+}
+
+// The result is absent if `nodes` is empty.
+Extension<std::vector<std::string>> GetNodeNames(ShardRouter& router,
+                                                 const std::set<NodeId>& nodes) {
+  Extension<std::vector<std::string>> names;
+  if (!nodes.empty()) names.emplace();
+  for (const NodeId node : nodes) names->push_back(router.GetShardMap()->GetNodeName(node));
+  return names;
 }
 
 }  // namespace
@@ -114,6 +127,7 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
                         "the node's address leads to another node, {}",
                         components_.router->GetShardMap()->GetNodeName(components_.options.id));
   }
+  const TimePoint deadline = GetTime() + kLiveNodeResponseTimeout;
   if (request.accept_data_loss) {
     co_await SleepUntil(start_time_ + kNewMapDelay);  // Running peers have made contact by then.
     co_await AdoptNewestPeerMap(*components_.router);
@@ -125,15 +139,28 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
                         "disks, or accept the data loss",
                         count);
   }
+  // A node stays listed if it fails during the request, because the operator has not given it up.
+  RaftRunningNodes running_nodes;
+  for (const NodeId node : request.running_nodes.value_or(std::vector<NodeId>()))
+    running_nodes[node] = std::nullopt;
   ConfirmDiskReply reply;
-  reply.replica_count =
-      HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
+  while (true) {
+    for (auto& [node, shards] : co_await FindRunningNodes(*components_.router))
+      running_nodes[node] = std::move(shards);
+    const RaftConfirmation confirmation = HIVEFS_CO_TRY(
+        co_await components_.raft->ConfirmDisk(request.accept_data_loss, running_nodes));
+    reply.replica_count += confirmation.replica_count;
+    if (request.accept_data_loss && confirmation.replica_count != 0)
+      HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(/*is_accepted=*/true));
+    reply.awaited_live_nodes = GetNodeNames(*components_.router, confirmation.awaited_live_nodes);
+    if (!reply.awaited_live_nodes || GetTime() >= deadline) break;
+    for (const NodeId node : confirmation.awaited_live_nodes) running_nodes.try_emplace(node);
+    co_await SleepFor(kLiveNodePollInterval);
+  }
   if (!request.accept_data_loss) co_return reply;
-  HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(/*is_accepted=*/true));
-  const std::set<NodeId> successors = co_await components_.raft->ListSilentSuccessors();
-  if (!successors.empty()) reply.silent_successors.emplace();
-  for (const NodeId node : successors)
-    reply.silent_successors->push_back(components_.router->GetShardMap()->GetNodeName(node));
+  if (reply.replica_count == 0) HIVEFS_CO_TRY(co_await data_loss_reporter_.AcceptUndetectedLoss());
+  reply.silent_successors =
+      GetNodeNames(*components_.router, co_await components_.raft->ListSilentSuccessors());
   co_return reply;
 }
 

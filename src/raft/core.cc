@@ -292,7 +292,7 @@ RaftReplicaStatus RaftCore::GetStatus() const {
                            .commit_index = commit_index_,
                            .is_recovering = is_recovering_,
                            .is_membership_final = IsLeader() && IsMembershipFinal(),
-                           .has_lost_majority = HasLostMajority(),
+                           .has_lost_majority = HasLostMajority() && !IsAwaitingFloorReporter(),
                            .has_forked = has_forked_,
                            .has_restored_disk = IsRecoveringFromRestore()};
   if (recovery_) status.awaited_nodes = recovery_->GetAwaitedNodes(memberships_);

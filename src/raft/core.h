@@ -24,6 +24,24 @@ enum class RaftPeerLink : uint8_t {
   kLinked,  // Its replica is this replica's leader or follower in the given term.
 };
 
+// What a confirmation knows about a peer from outside the heartbeats.
+enum class RaftPeerPresence : uint8_t {
+  kUnknown,
+  kRunning,  // It has a replica of the group, an ancestor or a descendant, or it may have one.
+  kRunningWithoutReplica,
+  kNotInMap,  // No request can reach it.
+};
+
+struct RaftPeerPresences {
+  RaftPeerPresence GetPresence(NodeId node) const {
+    const auto entry = nodes.find(node);
+    return entry == nodes.end() ? default_presence : entry->second;
+  }
+
+  std::map<NodeId, RaftPeerPresence> nodes;
+  RaftPeerPresence default_presence = RaftPeerPresence::kUnknown;
+};
+
 // The inputs that a core reads on demand.
 class RaftCoreContext {
  public:
@@ -129,10 +147,14 @@ class RaftCore {
 
   // The replica keeps its state, and counts in no quorum until ConfirmDisk.
   void StopForkedReplica();
-  // Ends a voter's recovery without the missing responses, or discards a forked log. Returns false
-  // if nothing changed.
-  bool ConfirmDisk();
+  // Ends a voter's recovery without the responses of silent nodes, or discards a forked log.
+  // Returns false if nothing changed, as while ListAwaitedLiveNodes is not empty.
+  bool ConfirmDisk(const RaftPeerPresences& peers = {});
+  // True if ConfirmDisk would act, at the latest once all live nodes have responded.
   bool CanConfirmDisk() const;
+  // The running nodes whose response the recovery lacks and can expect. Empty unless ConfirmDisk
+  // would end a recovery.
+  std::vector<NodeId> ListAwaitedLiveNodes(const RaftPeerPresences& peers) const;
   // True if ConfirmDisk would give up entries that may have committed.
   bool WouldConfirmationLoseData() const;
   // See RaftRecovery::ListSilentSuccessors. Empty unless ConfirmDisk would end a recovery.
@@ -334,6 +356,10 @@ class RaftCore {
   void CountDataLoss(uint64_t highest_term, bool is_accepted);
   void UpdateDiskCondition();
   bool HasLostMajority() const;
+  // True if the running refresh of `vote_floor_` has found a voter whose log reaches it.
+  bool IsVoteFloorReaffirmed() const;
+  // True if the running refresh of `vote_floor_` lacks the response of its live reporter.
+  bool IsAwaitingFloorReporter() const;
   // True if this replica has no vote and no leader, so that the voters may all have lost their
   // logs.
   bool IsOrphaned() const;
@@ -411,7 +437,6 @@ class RaftCore {
   // The restart rule. After the first recovery, later ones only refresh `vote_floor_`.
   bool is_recovering_ = true;
   std::optional<RaftRecovery> recovery_;
-  TimePoint recovery_start_time_;
   TimePoint recovery_request_time_;
   RaftVoteFloor vote_floor_;  // Its reporter is cleared if that node has lost the entry.
   TimePoint vote_floor_time_;

@@ -6,8 +6,6 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kVoteFloorRefreshInterval = 1s;
-// Until a recovery has lasted this long, the reporter of the vote floor counts as running.
-constexpr Duration kReporterSilenceTimeout = 2s;
 // Gives the former leader of a parent time to win the first election of each child.
 constexpr Duration kElectionDelayAfterSplit = 300ms;
 
@@ -15,7 +13,6 @@ constexpr Duration kElectionDelayAfterSplit = 300ms;
 
 void RaftCore::StartRecovery() {
   recovery_.emplace(self_, ++round_, memberships_at_removal_, IsRecoveringFromRestore());
-  recovery_start_time_ = context_.GetTime();
   recovery_request_time_ = {};
   RunRecoveryTick();
 }
@@ -45,6 +42,11 @@ void RaftCore::RunRecoveryTick() {
   const TimePoint now = context_.GetTime();
   if (!IsAwaitingPeers() && !IsOrphaned()) recovery_.reset();
   if (recovery_) recovery_->SetPlacement(context_.GetPlacement());
+  // A refresh can last indefinitely, and a voter that has failed since its response cannot lead.
+  if (IsVoteFloorReaffirmed()) {
+    const NodeId reporter = recovery_->GetVoteFloor().reporter;
+    if (GetLink(reporter) == RaftPeerLink::kSilent) recovery_->RemoveResponse(reporter);
+  }
   FinishRecoveryIfComplete();
   if (recovery_) {
     if (now < recovery_request_time_) return;
@@ -123,8 +125,22 @@ void RaftCore::CountDataLoss(uint64_t highest_term, bool is_accepted) {
 }
 
 bool RaftCore::HasLostMajority() const {
-  return MustBootstrapGroup() ||
-         (recovery_ && recovery_->HasLostMajority(memberships_, disk_condition()));
+  return MustBootstrapGroup() || (recovery_ && !IsVoteFloorReaffirmed() &&
+                                  recovery_->HasLostMajority(memberships_, disk_condition()));
+}
+
+bool RaftCore::IsVoteFloorReaffirmed() const {
+  return recovery_ && !is_recovering_ && IsBehindVoteFloor() &&
+         recovery_->GetVoteFloor().position >= vote_floor_.position;
+}
+
+bool RaftCore::IsAwaitingFloorReporter() const {
+  const NodeId reporter = vote_floor_.reporter;
+  if (!recovery_ || !IsBehindVoteFloor() || !reporter || recovery_->HasResponse(reporter))
+    return false;
+  const std::vector<NodeId> assigned_nodes = context_.GetPlacement().assigned_nodes;
+  return GetLink(reporter) != RaftPeerLink::kSilent &&
+         (assigned_nodes.empty() || ContainsNode(assigned_nodes, reporter));
 }
 
 bool RaftCore::IsOrphaned() const {
@@ -164,17 +180,11 @@ bool RaftCore::IsRecoveringFromRestore() const {
 }
 
 bool RaftCore::CanConfirmDisk() const {
-  if (has_forked_) return true;
-  // Each refresh of the vote floor begins without responses, and would confirm an empty floor.
-  if (recovery_ && IsBehindVoteFloor() && vote_floor_.reporter &&
-      !recovery_->HasResponse(vote_floor_.reporter) &&
-      context_.GetTime() < recovery_start_time_ + kReporterSilenceTimeout) {
-    return false;
-  }
-  if (HasLostMajority()) return true;
-  // A replica without `recovery_` misses no response, and must keep its vote floor. If the reporter
-  // fails, RunRecoveryTick starts another recovery.
-  if (!recovery_ || !IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
+  if (HasLostMajority() || has_forked_) return true;
+  // A replica that has recovered already votes for the reporter of its floor, so there is nothing
+  // to give up. If the reporter fails, RunRecoveryTick refreshes the floor without its response.
+  if (!recovery_ || IsVoteFloorReaffirmed()) return false;
+  if (!IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
   // Emptied initial voters of a shard that has moved would elect a second leader with no entries.
   const std::vector<NodeId> assigned_nodes = context_.GetPlacement().assigned_nodes;
   return log_.GetLastPosition() != kRaftBootstrapPosition || assigned_nodes.empty() ||
@@ -194,8 +204,31 @@ std::vector<NodeId> RaftCore::ListSilentSuccessors() const {
   return recovery.ListSilentSuccessors(memberships_);
 }
 
-bool RaftCore::ConfirmDisk() {
-  if (!CanConfirmDisk()) return false;
+std::vector<NodeId> RaftCore::ListAwaitedLiveNodes(const RaftPeerPresences& peers) const {
+  if (!recovery_ || has_forked_ || !CanConfirmDisk()) return {};
+  const RaftPlacement placement = context_.GetPlacement();
+  RaftRecovery recovery = *recovery_;
+  recovery.SetPlacement(placement);
+  // An assigned node opens a replica once it has the map, perhaps after a split. The newer map of
+  // an unverified node may assign other nodes.
+  std::set<NodeId> expected_nodes(placement.assigned_nodes.begin(), placement.assigned_nodes.end());
+  expected_nodes.insert(placement.unverified_nodes.begin(), placement.unverified_nodes.end());
+  std::set<NodeId> asked_nodes = recovery.GetRequestTargets(memberships_);
+  asked_nodes.insert(expected_nodes.begin(), expected_nodes.end());
+  const auto is_awaited = [&](NodeId node) {
+    if (node == self_ || recovery.HasResponse(node)) return false;
+    const RaftPeerPresence presence = peers.GetPresence(node);
+    if (presence == RaftPeerPresence::kUnknown) return GetLink(node) != RaftPeerLink::kSilent;
+    return presence == RaftPeerPresence::kRunning ||
+           (presence == RaftPeerPresence::kRunningWithoutReplica && expected_nodes.contains(node));
+  };
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(asked_nodes, std::back_inserter(nodes), is_awaited);
+  return nodes;
+}
+
+bool RaftCore::ConfirmDisk(const RaftPeerPresences& peers) {
+  if (!CanConfirmDisk() || !ListAwaitedLiveNodes(peers).empty()) return false;
   if (has_forked_) {
     output_.must_rebuild = true;
     return true;

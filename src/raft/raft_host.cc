@@ -8,6 +8,7 @@
 #include "async/wait.h"
 #include "protocol/shard_split.h"
 #include "protocol/voter_roles.h"
+#include "raft/abandoned_replica.h"
 #include "raft/group.h"
 #include "raft/log_replay.h"
 #include "raft/membership_plan.h"
@@ -94,16 +95,15 @@ Task<Result<RaftHistoryReply>> FetchLeaderHistory(ShardRouter& router,
   co_return Status(ErrorCode::kTimeout, "none of the assigned nodes leads the shard");
 }
 
-Status CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftHistory& history,
-                         const RaftEntryLog& log, uint64_t commit_index) {
-  if (!IsRaftHistoryForked(history, log.GetPosition(commit_index), leader.history) ||
-      IsRaftLossAccepted(leader.term, log.GetLastPosition().term)) {
-    return {};
-  }
-  return {ErrorCode::kConflict, "its log and the leader's have forked"};
+// Returns whether the leader lacks committed entries whose loss the operator has accepted.
+Result<bool> CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftHistory& history,
+                               const RaftEntryLog& log, uint64_t commit_index) {
+  if (!IsRaftHistoryForked(history, log.GetPosition(commit_index), leader.history)) return false;
+  if (IsRaftLossAccepted(leader.term, log.GetLastPosition().term)) return true;
+  return Status(ErrorCode::kConflict, "its log and the leader's have forked");
 }
 
-Status CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftStoredReplica& stored) {
+Result<bool> CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftStoredReplica& stored) {
   const RaftAppliedState& applied = stored.applied.state;
   const RaftEntryLog& log = stored.state.log;
   const uint64_t commit_index = std::max(stored.state.commit_index, applied.position.index);
@@ -112,6 +112,23 @@ Status CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftStoredReplica
     ExtendRaftHistory(history, index, log.GetEntry(index), commit_index);
   }
   return CheckLeaderHasLog(leader, history, log, commit_index);
+}
+
+RaftPeerPresences GetPeerPresences(const ShardMap& map, const RaftRunningNodes& running_nodes,
+                                   ShardId shard) {
+  const auto overlaps = [shard](ShardId other) {
+    return other == shard || IsAncestorShard(other, shard) || IsAncestorShard(shard, other);
+  };
+  RaftPeerPresences peers{.default_presence = RaftPeerPresence::kNotInMap};
+  for (const NodeInfo& node : map.nodes) {
+    RaftPeerPresence& presence = peers.nodes[node.id] = RaftPeerPresence::kUnknown;
+    const auto entry = running_nodes.find(node.id);
+    if (entry == running_nodes.end()) continue;
+    const bool lacks_replica = entry->second && std::ranges::none_of(*entry->second, overlaps);
+    presence =
+        lacks_replica ? RaftPeerPresence::kRunningWithoutReplica : RaftPeerPresence::kRunning;
+  }
+  return peers;
 }
 
 // Returns the result of `function`, which runs on `loop`.
@@ -140,8 +157,10 @@ class RaftHostImpl final : public RaftHost {
       loop->services = std::make_unique<RaftServices>(options_, environment, store, router, *log_,
                                                       flusher_, monitor_, delays_, counters_,
                                                       loop->snapshot_slots, loop->scope);
-      loop->services->rebuild_replica = [&groups = *loop](ShardId shard, auto common_position) {
-        groups.scope.Spawn(RebuildGroup(groups, shard, common_position));
+      loop->services->rebuild_replica = [this, &groups = *loop](ShardId shard, auto position) {
+        if (!groups.groups.at(shard)->GetMutableCore().has_forked())
+          return groups.scope.Spawn(RebuildGroup(groups, shard, position));
+        std::ignore = scope_.Submit([=, this] { return RebuildForkedGroup(shard, position); });
       };
     }
     for (const ShardId shard : stored_groups_) RecordSplitAncestors(shard);
@@ -209,7 +228,7 @@ class RaftHostImpl final : public RaftHost {
   void RecordLostReplicas() override { has_held_replicas_ = true; }
 
   Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) override {
-    ShardRouter& router = loops_.front()->services->router;
+    ShardRouter& router = GetRouter();
     const std::shared_ptr<const ShardMap> map = router.GetShardMap();
     const ShardInfo* info = map->FindShard(shard);
     if (info == nullptr) co_return Status(ErrorCode::kShardSplit, "the shard has been split");
@@ -218,17 +237,25 @@ class RaftHostImpl final : public RaftHost {
         HIVEFS_CO_TRY(co_await FetchLeaderHistory(router, map, shard, deadline));
     if (leader.memberships.HasVoter(options_.node))
       co_return Status(ErrorCode::kFailedPrecondition, "this node is still a voter");
-    if (!IsGroupOpen(shard)) {
-      const RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, {}));
-      co_return CheckLeaderHasLog(leader, stored);
+    Result<bool> has_lost_entries = false;
+    if (IsGroupOpen(shard)) {
+      has_lost_entries =
+          co_await CallGroup(shard, ErrorCode::kNotFound, [leader](RaftGroup& group) {
+            RaftCore& core = group.GetMutableCore();
+            Result<bool> outcome =
+                CheckLeaderHasLog(leader, core.history(), core.log(), core.commit_index());
+            // The operator may already have given up the history of that leader.
+            if (!outcome.ok() && !IsRaftLossAccepted(core.term(), leader.term))
+              core.StopForkedReplica();
+            return outcome;
+          });
+    } else {
+      has_lost_entries =
+          CheckLeaderHasLog(leader, HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, {})));
     }
-    co_return co_await CallGroup(shard, ErrorCode::kNotFound, [leader](RaftGroup& group) {
-      RaftCore& core = group.GetMutableCore();
-      Status status = CheckLeaderHasLog(leader, core.history(), core.log(), core.commit_index());
-      // The operator may already have given up the history of that leader.
-      if (!status.ok() && !IsRaftLossAccepted(core.term(), leader.term)) core.StopForkedReplica();
-      return status;
-    });
+    if (!HIVEFS_CO_TRY(std::move(has_lost_entries))) co_return Status();
+    const Semaphore::Permit permit = co_await group_set_mutex_.Acquire();
+    co_return co_await SetAsideReplica(shard, std::nullopt);
   }
 
   Task<Status> RemoveGroup(ShardId shard) override {
@@ -287,7 +314,7 @@ class RaftHostImpl final : public RaftHost {
     std::vector<Task<Status>> transfers;
     for (const RaftReplicaStatus& status : co_await GetReplicaStatuses()) {
       if (status.role != RaftRole::kLeader) continue;
-      const auto map = loops_.front()->services->router.GetShardMap();
+      const auto map = GetRouter().GetShardMap();
       std::vector<NodeId> candidates = status.voters;
       // A leader that lacks chunks would make hosts upload duplicates.
       std::ranges::sort(candidates, {}, [&](NodeId node) {
@@ -302,7 +329,8 @@ class RaftHostImpl final : public RaftHost {
     co_await AwaitAll(std::move(transfers));
   }
 
-  Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) override {
+  Task<Result<RaftConfirmation>> ConfirmDisk(bool accept_data_loss,
+                                             RaftRunningNodes running_nodes) override {
     const std::vector<bool> has_lost_state = co_await CallAllGroups(
         [](RaftGroup& group) { return group.GetMutableCore().WouldConfirmationLoseData(); });
     const auto lost_count = std::ranges::count(has_lost_state, true);
@@ -313,15 +341,23 @@ class RaftHostImpl final : public RaftHost {
                           "or accept the data loss",
                           lost_count, options_.node);
     }
-    const std::vector<bool> was_waiting =
-        co_await CallAllGroups([accept_data_loss](RaftGroup& group) {
-          RaftCore& core = group.GetMutableCore();
-          // The replica may have begun to need an accepted loss since the check above.
-          const bool is_allowed = accept_data_loss ? core.ListSilentSuccessors().empty()
-                                                   : !core.WouldConfirmationLoseData();
-          return is_allowed && core.ConfirmDisk();
-        });
-    co_return std::ranges::count(was_waiting, true);
+    const auto confirm_group = [accept_data_loss, running_nodes,
+                                map = GetRouter().GetShardMap()](RaftGroup& group) {
+      RaftCore& core = group.GetMutableCore();
+      const RaftPeerPresences peers = GetPeerPresences(*map, running_nodes, group.GetShardId());
+      const std::vector<NodeId> nodes = core.ListAwaitedLiveNodes(peers);
+      // The replica may have begun to need an accepted loss since the check above.
+      const bool is_permitted = accept_data_loss ? core.ListSilentSuccessors().empty()
+                                                 : !core.WouldConfirmationLoseData();
+      return RaftConfirmation{is_permitted && core.ConfirmDisk(peers),
+                              {nodes.begin(), nodes.end()}};
+    };
+    RaftConfirmation total;
+    for (RaftConfirmation& outcome : co_await CallAllGroups(confirm_group)) {
+      total.replica_count += outcome.replica_count;
+      total.awaited_live_nodes.merge(outcome.awaited_live_nodes);
+    }
+    co_return total;
   }
 
   Task<std::set<NodeId>> ListSilentSuccessors() override {
@@ -373,6 +409,42 @@ class RaftHostImpl final : public RaftHost {
     LoopGroups* loop = nullptr;
     uint64_t membership_change_serial = 0;
   };
+
+  ShardRouter& GetRouter() const { return loops_.front()->services->router; }
+
+  // Requires `group_set_mutex_`. A chunk index is not copied: the containers describe the chunks,
+  // and GC restores the reference counts.
+  Task<Status> SetAsideReplica(ShardId shard, std::optional<RaftPosition> common_position) {
+    if (!stored_groups_.contains(shard) || GetRouter().GetShardMap()->IsChunkShard(shard))
+      co_return Status();
+    const auto open_rows = [&store = store_, shard](RaftGroup& group) -> Result<RaftReplicaRows> {
+      group.SealCheckpoint()->WriteOnce();
+      return OpenRaftReplicaRows(store, shard);
+    };
+    RaftReplicaRows rows;
+    if (IsGroupOpen(shard)) {
+      rows = HIVEFS_CO_TRY(co_await CallGroup(shard, ErrorCode::kNotFound, open_rows));
+    } else {
+      rows = OpenRaftReplicaRows(store_, shard);
+    }
+    const RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, {}));
+    if (CanKeepRaftRows(stored.applied, common_position)) co_return Status();
+    co_return co_await SetAsideRaftReplica(environment_, std::move(rows),
+                                           options_.abandoned_directory_prefix);
+  }
+
+  // The replica stays stopped unless its copy is durable.
+  Task<> RebuildForkedGroup(ShardId shard, std::optional<RaftPosition> common_position) {
+    const Semaphore::Permit permit = co_await group_set_mutex_.Acquire();
+    const Result<RaftReplicaStatus> replica = co_await GetReplicaStatus(shard);
+    if (!replica.ok() || !replica->has_forked) co_return;  // It has been rebuilt, split or removed.
+    if (const Status status = co_await SetAsideReplica(shard, common_position); !status.ok()) {
+      spdlog::error("keeping the forked replica of shard {}: {}", shard, status.message());
+      co_return;
+    }
+    LoopGroups& loop = *open_groups_.at(shard).loop;
+    co_await loop.scope.Submit([=, &loop] { return RebuildGroup(loop, shard, common_position); });
+  }
 
   void RecordSplitAncestors(ShardId shard) {
     while ((shard = GetParentShard(shard))) split_groups_.insert(shard);

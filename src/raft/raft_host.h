@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -18,6 +19,8 @@ struct RaftHostOptions {
   NodeId node;
   std::string log_directory;    // Created if absent.
   std::string spill_directory;  // Exists.
+  // A number completes it to the directory of SetAsideRaftReplica.
+  std::string abandoned_directory_prefix;
   // The node has run before. A group of which it is an initial voter, and which the store lacks,
   // has then lost this replica, and is not bootstrapped again.
   bool has_held_replicas = false;
@@ -69,6 +72,14 @@ struct RaftGroupSplit {
   StateMachineFactory factory;
 };
 
+// The nodes that are known to run, each with its open replicas if it has reported them.
+using RaftRunningNodes = std::map<NodeId, std::optional<std::vector<ShardId>>>;
+
+struct RaftConfirmation {
+  uint64_t replica_count = 0;           // The replicas that have stopped waiting.
+  std::set<NodeId> awaited_live_nodes;  // Those for whose response other replicas still wait.
+};
+
 // All Raft replicas of one node, with their shared log and heartbeats. Use it on the main loop.
 //
 // A member is identified by its NodeId alone. An empty, damaged or restored disk needs no
@@ -108,7 +119,8 @@ class RaftHost {
   virtual void RecordLostReplicas() = 0;
   // Succeeds if a leader of `shard` confirms that this node is no voter, and that its log has every
   // entry that the stored replica has committed, or that the operator has accepted their loss. An
-  // open replica whose log has forked from the leader's stops. A round trip is added to `deadline`.
+  // open replica whose log has forked from the leader's stops, and one whose loss is accepted is
+  // set aside. A round trip is added to `deadline`.
   virtual Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) = 0;
   // Stops the replica if it is open, and deletes both of its stores. Call it only after a
   // membership without this node is final (RaftReplicaStatus).
@@ -128,10 +140,12 @@ class RaftHost {
   virtual Task<> TransferAllLeaderships() = 0;
 
   // The operator asserts that this node's disk is no restored copy, so the open replicas stop
-  // waiting for other voters. Returns how many were waiting. If one is known to have started from
-  // an empty or damaged disk, or has forked and would be discarded, fails with kFailedPrecondition
-  // unless `accept_data_loss` is set. With that, it skips each replica that has a silent successor.
-  virtual Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) = 0;
+  // waiting for voters that are neither in `running_nodes` nor send heartbeats. If one is known to
+  // have started from an empty or damaged disk, or has forked and would be discarded, fails with
+  // kFailedPrecondition unless `accept_data_loss` is set. With that, it skips each replica that has
+  // a silent successor.
+  virtual Task<Result<RaftConfirmation>> ConfirmDisk(bool accept_data_loss,
+                                                     RaftRunningNodes running_nodes) = 0;
   // RaftRecovery::ListSilentSuccessors, over all open replicas.
   virtual Task<std::set<NodeId>> ListSilentSuccessors() = 0;
 

@@ -58,13 +58,18 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
   return replica;
 }
 
+bool CanKeepRaftRows(const RaftAppliedRecord& applied,
+                     std::optional<RaftPosition> common_position) {
+  return common_position &&
+         applied.last_change_index.value_or(applied.state.position.index) <= common_position->index;
+}
+
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
                                            std::optional<RaftPosition> common_position) {
   auto [state, applied, parent] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
   KeyValueBatch batch;
   RaftPosition& position = applied.state.position;
-  if (common_position &&
-      applied.last_change_index.value_or(position.index) <= common_position->index) {
+  if (CanKeepRaftRows(applied, common_position)) {
     position = std::min(position, *common_position);
     if (applied.state.history) TruncateRaftHistory(*applied.state.history, position.index);
   } else {

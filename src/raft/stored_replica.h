@@ -21,9 +21,12 @@ struct RaftStoredReplica {
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters);
 
+// True if no applied entry after `common_position` has changed the state.
+bool CanKeepRaftRows(const RaftAppliedRecord& applied, std::optional<RaftPosition> common_position);
+
 // Deletes the log and the replicated store, and returns a replica that knows of its loss and needs
 // a snapshot. The local store stays, because it may locate the only copy of a chunk.
-// If no entry after `common_position` has changed the state, it deletes only the log.
+// If CanKeepRaftRows, it deletes only the log.
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
                                            std::optional<RaftPosition> common_position);
 

@@ -59,6 +59,7 @@ class RaftRecovery {
   // it is new.
   bool AddContact(NodeId node) { return contacts_.insert(node).second; }
   void AddResponse(NodeId node, uint64_t term, RaftRecoveryResponse response);
+  void RemoveResponse(NodeId node) { responses_.erase(node); }
   bool HasResponse(NodeId node) const { return responses_.contains(node); }
 
   // `local` is the replica's own view in the following methods.

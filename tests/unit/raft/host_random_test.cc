@@ -149,7 +149,7 @@ class HostFaultSchedule {
       }
       EXPECT_TRUE(has_second_lost_disk) << "shard " << shard.value;
       TakeValue(cluster_.CallHost(restored_node_, [](RaftHost& host) {
-        return host.ConfirmDisk(/*accept_data_loss=*/true);
+        return host.ConfirmDisk(/*accept_data_loss=*/true, {});
       }));
     }
   }

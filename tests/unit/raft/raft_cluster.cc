@@ -43,6 +43,7 @@ Task<Status> RaftTestCluster::RunNode(uint32_t node) {
   options.node = {node};
   options.log_directory = kLogDirectory;
   options.spill_directory = "/";
+  options.abandoned_directory_prefix = "/abandoned-";
   auto opened = HIVEFS_CO_TRY(co_await RaftHost::Open(process, store, router, options));
   RaftHost& host = process.Own(std::move(opened));
   if (split_count_ > 0 && GenerateRandom() % 2 == 0) co_await CloneReplicas(node, host);

@@ -52,8 +52,10 @@ class RaftHostTest : public SimulationTest {
   }
 
   Result<uint64_t> ConfirmDisk(uint32_t node, bool accept_data_loss = false) {
-    return cluster_->CallHost(node,
-                              [&](RaftHost& host) { return host.ConfirmDisk(accept_data_loss); });
+    const auto confirm_disk = [&](RaftHost& host) {
+      return host.ConfirmDisk(accept_data_loss, {});
+    };
+    return HIVEFS_TRY(cluster_->CallHost(node, confirm_disk)).replica_count;
   }
 
   Status OpenGroup(uint32_t node, ShardId shard) {

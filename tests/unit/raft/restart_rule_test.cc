@@ -291,27 +291,6 @@ TEST(RaftRestartRuleSizeTest, ConfirmDiskKeepsVoteFloorOfRecoveredInitialVoters)
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.HasApplied(1, index); }));
 }
 
-TEST(RaftRestartRuleSizeTest, ConfirmDiskKeepsVoteFloorUntilItsReporterStaysSilent) {
-  RaftCoreCluster cluster(6, 3);
-  cluster.RunFor(1s);
-  ASSERT_TRUE(cluster.ChangeVoters({1, 3, 4, 5, 6}));
-  cluster.RunFor(1s);
-  for (const uint32_t sender : {4, 5, 6}) {
-    for (const uint32_t receiver : {4, 5, 6}) cluster.CutLink(sender, receiver);
-    cluster.RestartNode(sender);
-  }
-  for (const uint32_t node : {1, 2, 3}) {
-    cluster.SetPlacement(node, {.assigned_nodes = MakeNodeIds({1, 3, 4, 5, 6})});
-    cluster.RestartWithDisk(node, MakeDamagedInitialDisk(node));
-  }
-  cluster.RunFor(500ms);
-  ASSERT_FALSE(cluster.GetCore(1).GetStatus().is_recovering);
-  // Node 1 refreshes its floor during these 2 s, and gets no response from a node with the log.
-  for (const uint32_t sender : {4, 5, 6}) cluster.CutLink(sender, 1);
-  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.GetCore(1).CanConfirmDisk(); }, 2s));
-  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.GetCore(1).CanConfirmDisk(); }, 2s));
-}
-
 TEST(RaftRestartRuleSizeTest, RemovalOfSilentVoterEndsRecovery) {
   RaftCoreCluster cluster(5, 5);
   cluster.RunFor(1s);
