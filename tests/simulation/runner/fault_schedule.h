@@ -32,6 +32,11 @@ class FaultSchedule {
   // Stops one node for longer than dead_node_timeout, and fails if a replica moves. Requires that
   // all other faults have ended.
   Task<Status> CheckPlannedStop();
+  // Stops the hosts, damages the stores of two voters, and repeatedly accepts that loss while a
+  // third is slow or has missed a split. Fails if that voter loses its log. Requires that the
+  // workloads have ended, and has no effect unless all replicas are current, so that no file may be
+  // lost.
+  Task<Status> LoseMajority();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();

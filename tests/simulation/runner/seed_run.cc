@@ -105,6 +105,8 @@ class SeedRun {
     if (cluster_.options().later_erasure_code) RunPhase("conversion", FinishConversion());
     if (kind_ == SeedKind::kJournalFaults) RunPhase("host forget", ForgetOldJournals());
     RunPhase("final replay", ReplayJournals());
+    if (kind_ == SeedKind::kGeneral && random_.GenerateBool(0.15))
+      RunPhase("lost majority", faults_.LoseMajority());
     RunPhase("final reads", VerifyFiles());
     RunPhase("exact counts and replicas", AuditSettledPool());
     for (const auto& workload : workloads_) RunPhase("settled pool", workload->VerifyPool());

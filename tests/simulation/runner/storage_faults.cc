@@ -92,9 +92,15 @@ Task<> FaultSchedule::ShortenSnapshotScans() {
 Task<> FaultSchedule::ConfirmDisk() {
   SimulatedNode& node = PickNode();
   if (&node == damaged_node_ || stopped_names_.contains(node.name())) co_return;
-  const auto reply = co_await CallNode(cluster_.router().GetEndpoint(), node.GetInfo(),
-                                       ConfirmDiskRequest{}, GetTime() + 100ms);
-  if (reply.ok() && reply->replica_count > 0) RecordFault("confirmed_disk", node.name());
+  const uint64_t exit_count = node.process().exit_count();
+  TaskScope call;
+  call.Spawn([&]() -> Task<> {
+    const auto reply = co_await CallNode(cluster_.router().GetEndpoint(), node.GetInfo(),
+                                         ConfirmDiskRequest{}, kNoDeadline);
+    if (reply.ok() && reply->replica_count > 0) RecordFault("confirmed_disk", node.name());
+  });
+  // The request must not reach a later process, whose disk may have been restored.
+  while (call.size() != 0 && node.process().exit_count() == exit_count) co_await SleepFor(1ms);
 }
 
 Task<> FaultSchedule::DamageJournal() {
