@@ -107,6 +107,10 @@ Task<Status> Filesystem::Drain() {
                               "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
 
+void Filesystem::RecordDiscardedStores() {
+  host_->context.pipeline->journal().RecordLostChanges({});
+}
+
 void Filesystem::AcknowledgeLoss() { host_->supervisor.AcknowledgeLoss(); }
 
 void Filesystem::ExportUnreadableFiles() {

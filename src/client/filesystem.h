@@ -53,6 +53,8 @@ class Filesystem {
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();
+  // Makes Drain fail, for stores to a mapping that the host could not apply.
+  void RecordDiscardedStores();
   void AcknowledgeLoss();
   // Exports the files whose chunks the journal's disk keeps failing to read, without those chunks.
   void ExportUnreadableFiles();

@@ -12,7 +12,8 @@ import time
 
 import pytest
 
-from harness.files import MIB, generate_blocks, write_file
+from harness.files import MIB
+from harness.limits import fill_until_refused
 from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 from harness.threads import repeat_in_threads
 
@@ -364,15 +365,17 @@ def test_reads_during_truncations_and_rewrites_see_no_zeros(mounts, writer_index
 
 
 def test_refused_writeback_leaves_no_bytes_in_the_page_cache(start_cluster):
-    mount = start_cluster(node_capacity="128MiB", journal_size="8MiB").get_mount(0)
-    (mount / "file").write_bytes(b"content")
-    with open(mount / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-            write_file(mount / "filler", generate_blocks(512 * MIB))
+    cluster = start_cluster()
+    cluster.run_admin("project", "create", "show", "/show", "--max-size", "1MiB")
+    directory = cluster.get_mount(0) / "show"
+    (directory / "file").write_bytes(b"content")
+    fill_until_refused(cluster, directory, errno.EDQUOT)
+    with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:] == b"content"
         mapping[:] = b"refused"
-        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
             mapping.flush()
-        assert (mount / "file").read_bytes() == mapping[:] == b"content"
+        assert (directory / "file").read_bytes() == mapping[:] == b"content"
 
 
 @pytest.mark.parametrize("truncates_to_zero_first", [False, True])

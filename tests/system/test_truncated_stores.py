@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB
+from harness.limits import fill_until_refused
 from harness.posix import expect_errno, open_descriptor
 
 SIZE = 4 << 20
@@ -43,29 +43,29 @@ def test_a_writeback_does_not_undo_a_truncating_open(mounts, offset):
                 assert content.endswith(b"new")
 
 
-def test_a_truncating_open_in_a_full_pool_reports_only_earlier_writeback_errors(start_cluster):
-    cluster = start_cluster(hosts=1, node_capacity="128MiB")
-    paths = [cluster.get_mount(0) / name for name in ["dirty", "failed"]]
+def test_a_truncating_open_at_a_quota_reports_only_earlier_writeback_errors(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.run_admin("project", "create", "show", "/show", "--max-size", "1MiB")
+    directory = cluster.get_mount(0) / "show"
+    paths = [directory / name for name in ["dirty", "failed"]]
+    for path in paths:
+        path.write_bytes(b"o" * mmap.PAGESIZE)
+    fill_until_refused(cluster, directory, errno.EDQUOT)
     with contextlib.ExitStack() as stack:
 
         def map_file(path):
-            path.write_bytes(b"o" * mmap.PAGESIZE)
             descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
             return descriptor, stack.enter_context(mmap.mmap(descriptor, 0))
 
         (dirty_descriptor, dirty_mapping), (failed_descriptor, failed_mapping) = map(
             map_file, paths
         )
-        with expect_errno(errno.ENOSPC):
-            for index in range(128):
-                cluster.drain(0)  # A backlog could exhaust the reserve, and then fill the journal.
-                (cluster.get_mount(0) / f"filler-{index}").write_bytes(os.urandom(MIB))
         dirty_mapping[:1] = failed_mapping[:1] = b"s"
-        with open_descriptor(paths[1], os.O_RDONLY) as reader, expect_errno(errno.ENOSPC):
+        with open_descriptor(paths[1], os.O_RDONLY) as reader, expect_errno(errno.EDQUOT):
             os.fsync(reader)
         for path in paths:
             with open_descriptor(path, os.O_WRONLY | os.O_TRUNC) as writer:
                 os.fsync(writer)
         os.fsync(dirty_descriptor)
-        with expect_errno(errno.ENOSPC):
+        with expect_errno(errno.EDQUOT):
             os.fsync(failed_descriptor)

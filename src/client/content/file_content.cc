@@ -104,16 +104,17 @@ Task<Result<uint64_t>> FileContent::Seek(uint64_t offset, int whence) {
   return reader_->Seek(offset, whence);
 }
 
-Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
+Task<Status> FileContent::WaitForCapacity(uint64_t byte_count, bool is_writeback) {
   const Semaphore::Permit permit = co_await admission_mutex_.Acquire();
   const auto blocks_commits = [this] { return writer_ && writer_->BlocksCommits(); };
   // The next chunk can include the end of the stream, which is then journaled again.
   const uint64_t journal_bytes = byte_count + (writer_ ? writer_->tail_bytes() : 0);
-  HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes,
-                                                                  journal_bytes, blocks_commits));
+  HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(
+      GetShard(), view_->backlog_bytes, journal_bytes, blocks_commits, is_writeback));
   HIVEFS_CO_TRY(CheckNotAbandoned());
   if (byte_count == 0) co_return Status();
-  if (pipeline_.IsPoolFull()) co_return Status::FromErrno(ENOSPC, "the pool is full");
+  if (!is_writeback && pipeline_.IsPoolFull())
+    co_return Status::FromErrno(ENOSPC, "the pool is full");
   // Zeros split extents, but make no Offer that could report a full pool.
   HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
   co_return CheckNotAbandoned();

@@ -67,8 +67,9 @@ class FileContent {
 
   // Applies backpressure; call it before each Write, PunchHole and SetAttributes. Fails with the
   // pipeline's failure, or with ENOSPC if `byte_count` is not 0 and the pool is full.
+  // The stores of a writeback are already accepted, so it continues until the journal is full too.
   // Concurrent calls return in order, because they may be the parts of one write call.
-  Task<Status> WaitForCapacity(uint64_t byte_count);
+  Task<Status> WaitForCapacity(uint64_t byte_count, bool is_writeback = false);
   // Replaces WaitForCapacity for a change that ignores the capacity of the journal and the pool.
   Status CheckWritable() const;
 

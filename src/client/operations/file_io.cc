@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "client/kernel/kernel_pages.h"
@@ -17,6 +18,13 @@ Status CheckRange(uint64_t offset, uint64_t length) {
 
 bool IsSynchronous(const HostContext& host, const OpenFile& file) {
   return file.is_synchronous || host.get_sync_mode() == SyncMode::kAll;
+}
+
+// The kernel sends a writeback through any handle of the file, whichever mapping has the stores.
+bool IsExemptFromQuota(const OpenFile& file, const WriteFlags& flags) {
+  return flags.ignores_capacity ||
+         (flags.is_writeback &&
+          std::ranges::any_of(file.inode->handles, &OpenFile::exempts_writebacks));
 }
 
 // `operation` cannot fail.
@@ -40,7 +48,7 @@ void RecordContentChange(HostInode& inode, Timestamp time) {
 
 Task<Status> FileIo::PrepareChange(OpenFilePointer file, std::optional<uint64_t> byte_count,
                                    InterruptFlag interrupt, ChangePreparation prepare,
-                                   Duration queue_time) {
+                                   Duration queue_time, bool is_writeback) {
   if (!file->is_writable) co_return Status::FromErrno(EBADF);
   const HostInodePointer& inode = file->inode;
   const std::shared_ptr<FileContent> content = inode->content;
@@ -55,7 +63,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, std::optional<uint64_t>
   file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   if (prepare) HIVEFS_CO_TRY(co_await prepare());
-  if (byte_count) co_return co_await content->WaitForCapacity(*byte_count);
+  if (byte_count) co_return co_await content->WaitForCapacity(*byte_count, is_writeback);
   HIVEFS_CO_TRY(file->CheckNotStale());
   co_return content->CheckWritable();
 }
@@ -64,11 +72,12 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
-  if (const ProjectId project = file->inode->state.GetProject(); project && !flags.ignores_capacity)
+  if (const ProjectId project = file->inode->state.GetProject();
+      project && !IsExemptFromQuota(*file, flags))
     HIVEFS_CO_TRY(co_await host_.quotas.CheckWrite(project));
   const auto byte_count = flags.ignores_capacity ? std::nullopt : std::optional(length);
-  HIVEFS_CO_TRY(
-      co_await PrepareChange(file, byte_count, flags.interrupt, flags.prepare, flags.queue_time));
+  HIVEFS_CO_TRY(co_await PrepareChange(file, byte_count, flags.interrupt, flags.prepare,
+                                       flags.queue_time, flags.is_writeback));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   bool is_append = (open_flags & O_APPEND) != 0;

@@ -23,7 +23,7 @@ class FileIo {
   // `byte_count`, the capacity of the journal and the pool is not checked.
   Task<Status> PrepareChange(OpenFilePointer file, std::optional<uint64_t> byte_count,
                              InterruptFlag interrupt, ChangePreparation prepare,
-                             Duration queue_time = {});
+                             Duration queue_time = {}, bool is_writeback = false);
 
   HostContext& host_;
   OwnershipManager& ownership_;

@@ -37,6 +37,7 @@ OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
   const FileHandleId handle = AddHandle(inode, flags);
   OpenFile& file = *files_.at(handle);
   file.holds_ownership = file.is_writable;
+  file.exempts_writebacks = (flags & O_ACCMODE) == O_RDWR;  // The create has checked the quota.
   return ChooseCaching(handle, file, flags);
 }
 
@@ -66,6 +67,8 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   if (!inode->state.IsRegularFile()) {
     co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
   }
+  if ((flags & O_ACCMODE) == O_RDWR)
+    file->exempts_writebacks = (co_await host_.quotas.CheckWrite(inode->state.GetProject())).ok();
   // A later loss makes the handle stale.
   if (file->is_writable && (flags & O_TRUNC) == 0) {
     HIVEFS_CO_TRY(host_.CheckWritable());

@@ -72,21 +72,22 @@ bool PushSession::AdmitsWrite(const ShardPipeline& shard, uint64_t file_backlog_
   }
   throttle().SetBlockedBytes(blocked_bytes);
   throttle().SetFairRate(pusher_.uploader().GetFairRate());
-  return IsBlocked(shard) ? throttle().HasBufferSpace(file_backlog_bytes)
-                          : throttle().AdmitsWrite(file_backlog_bytes, GetTime());
+  return IsBlocked(shard) || IsPoolFull() ? throttle().HasBufferSpace(file_backlog_bytes)
+                                          : throttle().AdmitsWrite(file_backlog_bytes, GetTime());
 }
 
 Task<Status> PushSession::WaitForWriteCapacity(const ShardPipeline& shard,
                                                const uint64_t& file_backlog_bytes,
-                                               uint64_t byte_count,
-                                               std::function<bool()> is_exempt) {
+                                               uint64_t byte_count, std::function<bool()> is_exempt,
+                                               bool is_writeback) {
   // A full pool does not drain, and must not delay the changes that free space.
-  while (failure_.status().ok() && !IsPoolFull()) {
+  while (failure_.status().ok() && (is_writeback || !IsPoolFull())) {
     const bool has_journal_space = backlog_.CanJournalChange(byte_count);
     if (AdmitsWrite(shard, file_backlog_bytes) && has_journal_space) break;
     if (is_exempt && is_exempt()) break;
     LimitPrepareDelays();
     if (!has_journal_space) {
+      HIVEFS_CO_TRY(CheckJournalCanDrain());
       for (auto& [id, other] : shards_) other.ExpediteChunks();
     }
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());

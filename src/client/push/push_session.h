@@ -31,8 +31,11 @@ class PushSession : public std::enable_shared_from_this<PushSession> {
 
   // Waits until the throttle admits a write to a file of `shard` that has this backlog and the
   // journal has space for its `byte_count` bytes, or until `is_exempt`, if set, returns true.
+  // A full pool ends the wait at once, except that of a writeback, which fails as in
+  // CheckJournalCanDrain.
   Task<Status> WaitForWriteCapacity(const ShardPipeline& shard, const uint64_t& file_backlog_bytes,
-                                    uint64_t byte_count, std::function<bool()> is_exempt = nullptr);
+                                    uint64_t byte_count, std::function<bool()> is_exempt = nullptr,
+                                    bool is_writeback = false);
   // Waits for journal space, and until the uncommitted records fit in memory.
   Task<Result<JournalReservation>> ReserveJournalSpace(uint64_t byte_count);
   bool IsPoolFull() { return pusher_.uploader().IsPoolFull(); }

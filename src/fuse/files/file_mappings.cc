@@ -1,6 +1,7 @@
 #include "fuse/files/file_mappings.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "async/wait.h"
 #include "fuse/files/write_call.h"
@@ -46,14 +47,16 @@ Task<Status> FileMappings::WriteBackAllStores() {
       if (result != WritebackResult::kLeased) break;
       co_await SleepFor(kLeaseRetryInterval);
     }
-    if (const Status error = writeback_errors_.GetUnreportedError(id);
-        !error.ok() && inodes_.MayHaveDirtyPages(id)) {
-      status =
-          Status::FromErrno(EIO, fmt::format("stores to a mapping of inode {} were discarded ({})",
-                                             node->inode, error.message()));
-    }
   }
   co_return status;
+}
+
+void FileMappings::RecordFailedWriteback(const KernelFileInode& node, const Status& error) {
+  if (!writeback_errors_.HasUnreportedError(node.id))
+    spdlog::error("stores to a mapping of inode {} were discarded: {}", node.inode,
+                  error.message());
+  writeback_errors_.RecordError(node, error);
+  filesystem_.RecordDiscardedStores();
 }
 
 // Linux 6.1 writes back a copy of a page, and only a holder of the inode lock can wait for that. It

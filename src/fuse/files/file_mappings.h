@@ -27,6 +27,8 @@ class FileMappings {
                                       InterruptFlag interrupt);
   Task<> UpdateModifyTime(KernelFileInodePointer node);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
+  // The job may never see `error`, because munmap and exit report none. So it counts as a loss.
+  void RecordFailedWriteback(const KernelFileInode& node, const Status& error);
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
   // Returns the handle for an open of NodeAccess::WriteBackRange.

@@ -77,7 +77,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
   pending_write.reset();
   co_await RecordResult(write, call.handle, status.ok());
   if (!status.ok() && flags.is_writeback) {
-    mappings_.writeback_errors().RecordError(*node, status);
+    mappings_.RecordFailedWriteback(*node, status);
     co_return Status();
   }
   const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;

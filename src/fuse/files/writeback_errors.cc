@@ -22,9 +22,4 @@ Status WritebackErrors::ReportToSync(KernelNodeId node, FileHandleId handle) {
   return node_error ? node_error.mapped() : Status();
 }
 
-Status WritebackErrors::GetUnreportedError(KernelNodeId node) const {
-  const auto found = unreported_errors_.find(node);
-  return found != unreported_errors_.end() ? found->second : Status();
-}
-
 }  // namespace hivefs

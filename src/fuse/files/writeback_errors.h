@@ -20,8 +20,7 @@ class WritebackErrors {
   // For FSYNC, which clears the error. Any handle gets one that no call has reported yet, because a
   // mapping can outlive its descriptor.
   Status ReportToSync(KernelNodeId node, FileHandleId handle);
-  // Returns the error that no call has reported yet, and keeps it.
-  Status GetUnreportedError(KernelNodeId node) const;
+  bool HasUnreportedError(KernelNodeId node) const { return unreported_errors_.contains(node); }
 
   void RemoveHandle(FileHandleId handle) { handle_errors_.erase(handle); }
   void RemoveNode(KernelNodeId node) { unreported_errors_.erase(node); }
