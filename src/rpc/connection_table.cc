@@ -5,6 +5,13 @@
 namespace hivefs {
 namespace {
 
+// A one-way request without a payload. Nodes before release 0.4.1 ignore it.
+constexpr Method kSubscribeMethod{"rpc.Subscribe", kAllRoles};
+
+void SendSubscription(RpcConnection& connection) {
+  connection.send_queue().PushOneWayRequest(MakeRequestFrame({}, kSubscribeMethod, {}));
+}
+
 Status MakeShutdownError() { return {ErrorCode::kUnavailable, "the process is stopping"}; }
 
 }  // namespace
@@ -33,6 +40,7 @@ Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
   if (!connection || closure) {
     connection = CreateConnection(address, SelectLoop(channel));
     if (channel == Channel::kControl && own_journal_) SendAnnouncement(*connection);
+    if (channel == Channel::kControl && is_subscriber_) SendSubscription(*connection);
     connection->StartOutgoing(closure, is_direct ? "" : relay->second.address);
   }
   return connection;
@@ -64,12 +72,18 @@ void RpcConnectionTable::AnnounceJournal(JournalId journal) {
   }
 }
 
+void RpcConnectionTable::SubscribeToNodes() {
+  const MutexLock lock(mutex_);
+  is_subscriber_ = true;
+  for (const auto& [address, connection] : outgoing_[Channel::kControl]) {
+    SendSubscription(*connection);
+  }
+}
+
 void RpcConnectionTable::PublishToHosts(const OutgoingRpcFrame& request) {
   const MutexLock lock(mutex_);
   published_request_ = request;
-  for (const auto& [id, journal] : announced_journals_) {
-    admitted_.at(id)->send_queue().PushOneWayRequest(request);
-  }
+  for (const uint64_t id : subscribers_) admitted_.at(id)->send_queue().PushOneWayRequest(request);
 }
 
 void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) {
@@ -205,6 +219,7 @@ void RpcConnectionTable::CloseAll() {
       connections[connection->id()] = connection;
   }
   journal_connections_.clear();
+  subscribers_.clear();
   lock.Unlock();
   for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
 }
@@ -266,12 +281,17 @@ Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId 
   connections.emplace(connection.id(), connection.shared_from_this());
   announced_journals_[connection.id()] = journal;
   closed_journals_.erase(journal);
-  if (published_request_) connection.send_queue().PushOneWayRequest(*published_request_);
+  AddSubscriber(connection);  // A mount before release 0.4.1 sends no subscription.
   return {};
 }
 
 void RpcConnectionTable::DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) {
-  handlers_->DispatchRequest(connection, std::move(request));
+  if (request.header.method_id != kSubscribeMethod.GetId()) {
+    handlers_->DispatchRequest(connection, std::move(request));
+    return;
+  }
+  const MutexLock lock(mutex_);
+  if (admitted_.contains(connection.id())) AddSubscriber(connection);
 }
 
 void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
@@ -279,6 +299,7 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
   UnregisterJournal(connection);
   incoming_handshakes_.erase(connection.id());
   admitted_.erase(connection.id());
+  subscribers_.erase(connection.id());
   forwarded_peers_.erase(connection.id());
 }
 
@@ -310,6 +331,11 @@ EventLoop& RpcConnectionTable::SelectLoop(Channel channel) {
     loops = loops.subspan(1);
   }
   return *loops[++assigned_loop_count_ % loops.size()];
+}
+
+void RpcConnectionTable::AddSubscriber(RpcConnection& connection) {
+  subscribers_.insert(connection.id());
+  if (published_request_) connection.send_queue().PushOneWayRequest(*published_request_);
 }
 
 void RpcConnectionTable::SendAnnouncement(RpcConnection& connection) const {

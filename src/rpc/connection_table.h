@@ -37,6 +37,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // main loop, with their callers, and its bulk connections on the other loops.
   void MarkAsServer();
   void AnnounceJournal(JournalId journal);
+  void SubscribeToNodes();
   void PublishToHosts(const OutgoingRpcFrame& request);
   void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
@@ -80,6 +81,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   ConnectionPointer CreateConnection(std::string peer_address, EventLoop& loop)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   EventLoop& SelectLoop(Channel channel) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void AddSubscriber(RpcConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SendAnnouncement(RpcConnection& connection) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status CheckRevocation(const RpcConnection& connection) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -95,6 +97,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
 
   Mutex mutex_;
   bool is_server_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_subscriber_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
   FeatureLevels required_levels_ ABSL_GUARDED_BY(mutex_);
   RpcGrowthCheck growth_check_ ABSL_GUARDED_BY(mutex_);
@@ -114,6 +117,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::map<uint64_t, ConnectionPointer> incoming_handshakes_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, ConnectionPointer> admitted_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, JournalId> announced_journals_ ABSL_GUARDED_BY(mutex_);
+  std::set<uint64_t> subscribers_ ABSL_GUARDED_BY(mutex_);
   std::set<JournalId> closed_journals_ ABSL_GUARDED_BY(mutex_);
   // A host that reconnects or uses a relay has several; calls use the newest responsive one.
   absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_

@@ -54,6 +54,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     RunOnMainLoop([this, address = std::move(address)] { reconnect_tasks_.erase(address); });
   }
 
+  void SubscribeToNodes() override { connections_->SubscribeToNodes(); }
+
   void PublishToHosts(Method method, BufferList request) override {
     connections_->PublishToHosts(MakeRequestFrame(ShardId{}, method, std::move(request)));
   }

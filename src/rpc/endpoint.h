@@ -63,8 +63,10 @@ class RpcEndpoint {
   // Keeps a control connection to `address` open, so that the node can call this host.
   virtual void KeepConnected(std::string address) = 0;
   virtual void StopKeepingConnected(std::string address) = 0;
-  // For a node: sends `request` to ShardId 0 of every host that has announced a journal, and, until
-  // the next call, of each host that announces one later.
+  // For a client: asks for the requests of PublishToHosts on all its control connections.
+  virtual void SubscribeToNodes() = 0;
+  // For a node: sends `request` to ShardId 0 of every client that has subscribed or has announced a
+  // journal, and, until the next call, of each client that does so later.
   virtual void PublishToHosts(Method method, BufferList request) = 0;
   // Replaces the revocation list, and closes the connections that it covers. A credential is
   // refused if its key is listed with a time after its issue time.

@@ -107,6 +107,7 @@ ShardMapCache::ShardMapCache(RpcEndpoint& endpoint, ShardMap map,
         }
         co_return EmptyReply{};
       });
+  if (IsClient()) endpoint_.SubscribeToNodes();
   UpdateEndpoint();
 }
 
@@ -127,19 +128,12 @@ void ShardMapCache::UpdateMap(ShardMap map) {
   current_map_ = map_.get();
   UpdateEndpoint();
   if (const auto waiter = std::exchange(map_waiter_, std::nullopt)) waiter->SetValue();
-  if (!keeps_nodes_connected_) return;
+  if (!IsClient()) return;
   for (const NodeInfo& node : previous->nodes) {
     if (std::ranges::count(map_->nodes, node.address, &NodeInfo::address) == 0) {
       endpoint_.StopKeepingConnected(node.address);
     }
   }
-  for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
-}
-
-void ShardMapCache::KeepNodesConnected() {
-  const MutexLock lock(mutex_);
-  if (std::exchange(keeps_nodes_connected_, true)) return;
-  for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
 }
 
 Future<Unit> ShardMapCache::WaitForMapAfter(uint64_t version) {
@@ -164,6 +158,8 @@ void ShardMapCache::UpdateEndpoint() {
   endpoint_.SetLastNodeId(map_->last_node_id, map_->control_shard.nodes.size() == 1);
   endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
                            EncodeToBuffers(ShardMapVersionRequest{map_->version}));
+  if (!IsClient()) return;
+  for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
 }
 
 std::optional<std::string> ShardMapCache::TakeRefreshAddress() {

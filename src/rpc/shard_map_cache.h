@@ -11,11 +11,13 @@ namespace hivefs {
 
 // A process's copy of the shard map. Thread-safe.
 //
-// A node tells each host its version when that changes and when the host connects, and the host
-// fetches the map until it has that version. So an idle host learns of new nodes without polling.
+// A client, which is any process but a node, stays connected and subscribed to all nodes. A node
+// sends its version when that changes and when a client subscribes, and the client fetches the map
+// until it has that version. So an idle client learns of new and revoked nodes without polling.
 class ShardMapCache {
  public:
   // `configured_addresses` remain sources of the map after all nodes of `map` have been replaced.
+  // Only a client has them; a node gets the map from the control group.
   ShardMapCache(RpcEndpoint& endpoint, ShardMap map, std::vector<std::string> configured_addresses,
                 bool keeps_splits);
 
@@ -23,7 +25,6 @@ class ShardMapCache {
   bool IsCurrentMap(const ShardMap* map) const { return map == current_map_; }
   // Has no effect unless `map` is newer.
   void UpdateMap(ShardMap map);
-  void KeepNodesConnected();
   // See ShardRouter::WaitForMapAfter.
   Future<Unit> WaitForMapAfter(uint64_t version);
 
@@ -32,6 +33,7 @@ class ShardMapCache {
   void RequestRefresh(NodeId source = {}, uint64_t min_version = 0);
 
  private:
+  bool IsClient() const { return !configured_addresses_.empty(); }
   void UpdateEndpoint() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns nullopt if no fetch is due.
   std::optional<std::string> TakeRefreshAddress();
@@ -43,7 +45,6 @@ class ShardMapCache {
   mutable Mutex mutex_;
   std::shared_ptr<const ShardMap> map_ ABSL_GUARDED_BY(mutex_);
   std::atomic<const ShardMap*> current_map_ = map_.get();
-  bool keeps_nodes_connected_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_refreshing_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<NodeId> requested_source_ ABSL_GUARDED_BY(mutex_);
   uint64_t min_version_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -43,7 +43,6 @@ class CachingShardRouter final : public ShardRouter {
   Future<Unit> WaitForMapAfter(uint64_t version) override {
     return map_cache_.WaitForMapAfter(version);
   }
-  void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
 
   TimePoint GetLastRetryTime(ShardId shard) override {
     const auto map = GetShardMap();
@@ -116,7 +115,8 @@ class CachingShardRouter final : public ShardRouter {
         // One node may have an expired credential, a wrong clock or another version. Its refusal is
         // final when it is selected again: as the named leader, or because all replicas failed.
         const bool tries_other_nodes =
-            IsConnectionRefusal(reply.status()) && refusing_nodes.insert(target->node).second;
+            IsConnectionRefusal(reply.status()) &&
+            (refusing_nodes.insert(target->node).second || MayElectSuccessor(shard, target->node));
         const bool is_final = !IsRetryableCallError(reply.status()) && !tries_other_nodes;
         may_be_executed = may_be_executed || reply.status().code() == ErrorCode::kOutcomeUnknown;
         if (is_final || !may_be_executed) EndCommit(interrupt);
@@ -137,6 +137,21 @@ class CachingShardRouter final : public ShardRouter {
       map_cache_.RequestRefresh();
       co_await SleepFor(ComputeRetryDelay(GetTime() - first_failure_time));
     }
+  }
+
+  // The other replicas refuse a revoked leader too, but name it until their election timeout. True
+  // if the map revokes credentials of `node`, and another replica of `shard` may still answer.
+  bool MayElectSuccessor(ShardId shard, NodeId node) {
+    const auto map = GetShardMap();
+    const ShardInfo* info = map->FindShard(shard);
+    const Identity identity{Role::kNode, map->GetNodeName(node)};
+    if (info == nullptr || !map->revocation_times.contains(identity.GetRevocationKey()))
+      return false;
+    const MutexLock lock(mutex_);
+    for (const NodeId other : info->nodes) {
+      if (other != node && !HasFailedRecently(other)) return true;
+    }
+    return false;
   }
 
   // Asks random replicas, and a further one whenever the last has failed or is late. A replica that

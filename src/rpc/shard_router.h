@@ -21,6 +21,7 @@ class ShardRouter {
   // Fetches the map from any of `addresses`. An error names each address and its failure.
   // A majority of `addresses` must answer, because a revoked node hides its revocation. With
   // `minority_error`, one answer suffices, and the error for a missing majority is stored there.
+  // The router keeps a control connection to every node, and follows the map also while it is idle.
   static Task<Result<std::unique_ptr<ShardRouter>>> Connect(RpcEndpoint& endpoint,
                                                             std::vector<std::string> addresses,
                                                             TimePoint deadline,
@@ -35,8 +36,6 @@ class ShardRouter {
   virtual void UpdateShardMap(ShardMap map) = 0;
   // Completes once the map's version exceeds `version`. Only the latest waiter is notified.
   virtual Future<Unit> WaitForMapAfter(uint64_t version) = 0;
-  // For a host: keeps a control connection to every node of this and later maps.
-  virtual void KeepNodesConnected() = 0;
   // When a call was last repeated because it had not reached a leader. Unless `shard` is 0, the
   // calls of other shards count only up to the last failure of one of its nodes.
   virtual TimePoint GetLastRetryTime(ShardId shard) = 0;

@@ -36,7 +36,6 @@ Task<Status> JournalSupervisor::Start() {
   JournalContents contents{HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router_.GetShardMap()))};
   contents.damage = recovery.damage;
   router_.GetEndpoint().AnnounceJournal(journal_.GetId());
-  router_.KeepNodesConnected();
   ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(
       router_, MakeRegisterRequest(), GetTime() + kRegistrationTimeout));
 

@@ -34,7 +34,6 @@ class RouterBeforeSplit final : public ShardRouter {
   Future<Unit> WaitForMapAfter(uint64_t version) override {
     return router_.WaitForMapAfter(version);
   }
-  void KeepNodesConnected() override {}
   TimePoint GetLastRetryTime(ShardId shard) override { return router_.GetLastRetryTime(shard); }
   TimePoint GetElectedLeaderReplyTime(ShardId shard) override {
     return router_.GetElectedLeaderReplyTime(shard);

@@ -169,6 +169,17 @@ TEST_F(ShardRouterTest, SkipsAFollowerThatRefusesTheCredential) {
   EXPECT_EQ(CallLeader().status().code(), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(ShardRouterTest, WaitsForTheSuccessorOfARevokedLeaderWhileAnotherNodeAnswers) {
+  ++map_.version;
+  map_.revocation_times["node/node-3"] = {.seconds = INT64_MAX};
+  router_->UpdateShardMap(map_);
+  EXPECT_EQ(CallLeader().status().code(), ErrorCode::kTimeout);
+  leader_ = {1};
+  EXPECT_OK(CallLeader());
+  for (const char* name : {"node-1", "node-2"}) simulator_.fabric().Isolate(name);
+  EXPECT_EQ(CallLeader().status().code(), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(ShardRouterTest, FetchesTheMapForAnUnknownLeader) {
   AddNode();
   leader_ = {4};
@@ -176,9 +187,7 @@ TEST_F(ShardRouterTest, FetchesTheMapForAnUnknownLeader) {
   EXPECT_EQ(router_->GetShardMap()->version, 4);
 }
 
-TEST_F(ShardRouterTest, IdleHostLearnsOfNewNodesAlsoAfterADisconnection) {
-  endpoint_->AnnounceJournal({1});
-  router_->KeepNodesConnected();
+TEST_F(ShardRouterTest, IdleClientLearnsOfNewNodesAlsoAfterADisconnection) {
   for (const bool is_disconnected : {false, true}) {
     if (is_disconnected) simulator_.fabric().Isolate(environment_.name());
     simulator_.RunFor(1min);
