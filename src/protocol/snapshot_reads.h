@@ -15,6 +15,11 @@ constexpr Method MakeSnapshotReadMethod(std::string_view name, RoleSet roles = k
   return {.name = name, .allowed_roles = roles, .min_level = kLevel1, .is_any_replica = true};
 }
 
+// In a snapshot, an empty directory that is its own parent replaces the root of an omitted project.
+inline bool IsOmittedProjectRoot(const Inode& inode) {
+  return inode.parent == inode.id && inode.id != kRootInode;
+}
+
 struct GetSnapshotInodeRequest {
   static constexpr Method kMethod = MakeSnapshotReadMethod("metadata.GetSnapshotInode");
   using Reply = Inode;

@@ -1,9 +1,11 @@
 #include "client/snapshots/snapshot_host.h"
 
+#include <cerrno>
 #include <filesystem>
 
 #include "async/wait.h"
 #include "client/recovery/pool_growth.h"
+#include "protocol/snapshot_reads.h"
 #include "transfer/inode_paths.h"
 
 namespace hivefs {
@@ -44,14 +46,18 @@ SnapshotHost::SnapshotHost(Environment& environment, const FilesystemOptions& op
 
 Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory) {
   const std::filesystem::path path = (std::filesystem::path("/") / subdirectory).lexically_normal();
-  // A snapshot of one project is found through the live path of the project's root.
+  // A snapshot of one project is found through the live path of the project's root. It omits nested
+  // projects, so the innermost project that has `name` is selected.
   std::filesystem::path root_path;
+  std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {
-    root_path /= component;
+    if (component.empty()) continue;
+    prefix /= component;
     ProjectId project;
-    if (root_path != "/") {
-      const Result<Inode> live = co_await LookupPath(*router_, root_path, kNoDeadline);
-      if (!live.ok()) break;
+    if (prefix != "/") {
+      const Result<Inode> live = co_await LookupPath(*router_, prefix, kNoDeadline);
+      if (live.status().ToErrno() == ENOENT || live.status().ToErrno() == ENOTDIR) break;
+      HIVEFS_CO_TRY(live.status().WithContext(prefix.native()));
       if (!live->IsProjectRoot()) continue;
       project = live->GetProject();
     }
@@ -60,7 +66,8 @@ Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory
     if (found == names.snapshots.end()) continue;
     snapshot_ = found->id;
     root_ = GetProjectRoot(project);
-    break;
+    root_path = prefix;
+    if (project == kRootProject) break;
   }
   if (!snapshot_.number) {
     co_return MakeError(ErrorCode::kNotFound,
@@ -75,6 +82,13 @@ Task<Status> SnapshotHost::SelectRoot(std::string name, std::string subdirectory
       co_return MakeError(ErrorCode::kNotFound, "snapshot {} has no directory {:?}: {:?} is {}",
                           name, path.native(), component.native(),
                           child ? "a file or a symlink" : "absent");
+    }
+    if (IsOmittedProjectRoot(*child)) {
+      co_return MakeError(ErrorCode::kNotFound,
+                          "snapshot {} omits {:?}, because {:?} is the root of a {} project; mount "
+                          "one of that project's own snapshots",
+                          name, path.native(), component.native(),
+                          snapshot_.project == kRootProject ? "scratch" : "nested");
     }
     root_ = child->id;
   }

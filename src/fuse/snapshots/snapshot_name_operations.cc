@@ -3,6 +3,7 @@
 #include "client/snapshots/snapshot_reader.h"
 #include "fuse/snapshots/snapshot_operations.h"
 #include "fuse/transport/listing_reply.h"
+#include "protocol/snapshot_reads.h"
 
 namespace hivefs {
 namespace {
@@ -34,9 +35,9 @@ std::optional<ProjectId> FindListProject(const KernelRequest& request) {
 // Python.
 struct stat MakeSnapshotStat(const SnapshotInode& location, const Inode& inode) {
   struct stat attributes = ConvertToStat({{GetInodeNumber(location)}, inode.attributes});
-  // In a project's snapshot, an empty directory that is its own parent replaces a nested project.
-  // That project's snapshot can have the same index, so this one gets the complemented number.
-  if (location.snapshot.project != kRootProject && inode.parent == inode.id)
+  // The snapshot of a nested project can have the same index as that of the outer project. So the
+  // empty directory in the outer snapshot gets the complemented number.
+  if (location.snapshot.project != kRootProject && IsOmittedProjectRoot(inode))
     attributes.st_ino ^= (uint64_t{1} << kIndexShift) - 1;
   attributes.st_blksize = 4 * kKiB;
   return attributes;

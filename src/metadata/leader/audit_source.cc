@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "base/checksum.h"
 #include "metadata/leader/sealed_run.h"
+#include "metadata/state/file_map.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -20,6 +21,19 @@ InodeId GetKeyInode(const KeyValueIterator& row) {
 ExtentPage DecodeRuns(const KeyValueIterator& row) {
   const bool is_version = row.key().front() == kVersionTag;
   return DecodeExtentRuns(is_version ? GetVersionedKey(row.key()) : row.key(), row.value());
+}
+
+// `value` is the row `key`, an inode or an extent page, in `snapshot`. No read reaches it if the
+// file is newer, unlinked or in an omitted project, or if a truncation has detached the page.
+bool IsReadBySnapshot(RowVersions& versions, SnapshotId snapshot, std::string_view key,
+                      std::string_view value) {
+  if (!versions.IsRetained(snapshot)) return false;
+  if (key.front() == kInodeTag) return versions.DecodeInode(snapshot, value).has_value();
+  const std::optional<Inode> inode =
+      versions.FindInode(snapshot, {ParseKeyPart<uint64_t>(key, kFirstPartOffset)});
+  return inode && std::ranges::any_of(ListPageKeyRanges(*inode, 0), [key](const auto& range) {
+           return range.first <= key && key < range.second;
+         });
 }
 
 Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
@@ -195,10 +209,10 @@ Task<Result<AuditSnapshotsReply>> AuditSource::Handle(AuditSnapshotsRequest requ
       uses_chunk |= hashes.contains(run.first.hash);
     }
     if (!uses_chunk) return;
-    const ProjectId project = tables.versions().FindVersionProject(key, number);
     const auto end = snapshot_ids.upper_bound(number);
     for (auto user = snapshot_ids.upper_bound(after); user != end; ++user) {
-      if (tables.versions().CoversProject(user->second, project))
+      if (!reply.chunk_users.contains(user->second) &&
+          IsReadBySnapshot(tables.versions(), user->second, key, version->value()))
         reply.chunk_users.try_emplace(user->second, ParseKeyPart<uint64_t>(key, kFirstPartOffset));
     }
   });

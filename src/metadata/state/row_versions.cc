@@ -180,15 +180,6 @@ void RowVersions::HideEntry(SnapshotNumber number, ProjectId project, std::strin
   }
 }
 
-ProjectId RowVersions::FindVersionProject(std::string_view key, SnapshotNumber number) {
-  for (const auto& [id, snapshot] : snapshots_) {
-    if (id.number != number) continue;
-    if (const auto value = store_.Get(MakeKey(MakeChangePrefix(id), key)))
-      return DecodeChangeProject(*value);
-  }
-  return kRootProject;
-}
-
 std::optional<Inode> RowVersions::FindInode(SnapshotId snapshot, InodeId id) {
   return DecodeInode(snapshot, FindRow(snapshot.number, MakeKey(kInodeTag, id)).value_or(""));
 }

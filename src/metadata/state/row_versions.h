@@ -92,8 +92,6 @@ class RowVersions {
   // Makes the entry `key` of `project` absent in the snapshots that the cut `number` has just
   // added.
   void HideEntry(SnapshotNumber number, ProjectId project, std::string_view key);
-  // Returns the project of the row `key`, given the number of one of its versions.
-  ProjectId FindVersionProject(std::string_view key, SnapshotNumber number);
 
   // These three read a retained snapshot. The first omits orphans, and the projects that it does
   // not cover.
