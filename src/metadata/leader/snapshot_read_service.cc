@@ -153,9 +153,8 @@ bool SnapshotReadService::IsOmittedRoot(SnapshotId snapshot, InodeId id) {
 
 std::optional<Inode> SnapshotReadService::FindInode(SnapshotId snapshot, InodeId id) {
   std::optional<Inode> inode = context_.tables.versions().FindInode(snapshot, id);
-  // No version has the attributes of an omitted root, and its live ones can change.
   if (!inode && IsOmittedRoot(snapshot, id))
-    return MakeInode({.parent = id, .mode = S_IFDIR | 0555, .acquire = false}, id, {});
+    return context_.tables.root_permissions().GetOmittedRoot(snapshot, id);
   if (!inode) return std::nullopt;
   inode->owner = {};
   inode->unfinished_size.reset();

@@ -107,6 +107,8 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<ProjectId>(key, 1, value);
     case kUsageTag:
       return ReencodeRow<ProjectUsage>(key, 1, value);
+    case kRootPermissionsTag:
+      return ReencodeRow<Inode>(key, 2, value);
     case kOmittedTag:
       return ReencodeRow<std::vector<ProjectId>>(key, 1, value);
     case kCutTag:

@@ -104,8 +104,8 @@ bool RowVersions::IsRetained(SnapshotId snapshot) const {
   return found != snapshots_.end() && !found->second.is_deleting;
 }
 
-void RowVersions::AddSnapshot(SnapshotId snapshot, uint64_t cut_version) {
-  snapshots_.try_emplace(snapshot, StoredSnapshot{cut_version});
+void RowVersions::AddSnapshot(SnapshotId snapshot, StoredSnapshot stored) {
+  snapshots_.try_emplace(snapshot, std::move(stored));
   changed_snapshots_.insert(snapshot);
 }
 

@@ -37,7 +37,8 @@ struct StoredSnapshot {
   uint64_t cut_version = 0;  // An inode with a higher Inode::version has changed since the cut.
   SnapshotUsage usage;
   bool is_deleting = false;
-  std::string next_merged_key;  // The deletion has merged the versions of all lower keys.
+  std::string next_merged_key;           // The deletion has merged the versions of all lower keys.
+  Extension<bool> has_root_permissions;  // Set from node level 2 on; see root_permissions.h.
 };
 
 // The rows of a key range in one snapshot.
@@ -76,7 +77,7 @@ class RowVersions {
   const std::map<SnapshotId, StoredSnapshot>& snapshots() const { return snapshots_; }
   bool IsRetained(SnapshotId snapshot) const;
   // The number of `snapshot` exceeds all earlier ones.
-  void AddSnapshot(SnapshotId snapshot, uint64_t cut_version);
+  void AddSnapshot(SnapshotId snapshot, StoredSnapshot stored);
   // Follows the AddSnapshot of a snapshot of the pool. `projects` is sorted.
   void OmitProjects(SnapshotNumber number, std::vector<ProjectId> projects);
   std::span<const ProjectId> ListOmittedProjects(SnapshotId snapshot) const;

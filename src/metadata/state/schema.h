@@ -40,6 +40,7 @@ inline constexpr char kRemovedTag = 'r';  // inode -> ProjectId; see Tables::Fin
 inline constexpr char kUsageTag = 'u';    // project -> ProjectUsage
 
 // Snapshots (row_versions.h). A row key is one of kInodeTag, kEntryTag or kExtentTag.
+inline constexpr char kRootPermissionsTag = 'a';  // inode, snapshot number -> Inode
 inline constexpr char kChangeTag = 'c';    // snapshot id, row key -> the row's ProjectId, if any
 inline constexpr char kOmittedTag = 'o';   // snapshot number -> vector<ProjectId>
 inline constexpr char kSnapshotTag = 'p';  // snapshot id -> StoredSnapshot

@@ -52,8 +52,10 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const CutCommand& command) {
                      "this mirror has a partial copy; finish it with `hivefs mirror run`");
   }
   versions.SetCut({cut.number, CutPhase::kHolding, cut.is_violated});
+  StoredSnapshot snapshot{.cut_version = state.tables.GetVersion()};
+  if (state.tables.levels().node >= kLevel2) snapshot.has_root_permissions = true;
   for (const ProjectId project : command.projects)
-    versions.AddSnapshot({project, cut.number}, state.tables.GetVersion());
+    versions.AddSnapshot({project, cut.number}, snapshot);
   versions.OmitProjects(cut.number, command.omitted_projects);
   HideIncompleteEntries(state.tables, cut.number);
   return EmptyReply{};
@@ -83,7 +85,9 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const DeleteSnapshotCommand& 
 }
 
 Result<bool> ApplyCommand(ShardState& state, const MergeVersionsCommand& command) {
-  return state.tables.versions().ContinueDeletion(command.snapshot);
+  if (!state.tables.versions().ContinueDeletion(command.snapshot)) return false;
+  state.tables.root_permissions().DeleteUnusedRows();
+  return true;
 }
 
 }  // namespace hivefs::metadata

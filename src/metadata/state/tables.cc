@@ -152,6 +152,7 @@ void Tables::PutInode(Inode inode) {
   UpdateIndexes(inode.id, *stored, inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   versions_.PrepareInodeWrite(*stored);
+  if (inode.IsProjectRoot()) root_permissions_.PrepareWrite(inode.id, inode);
   store_.Put(MakeKey(kInodeTag, inode.id), EncodeToString(inode));
   max_inode_ = std::max(max_inode_, inode.id);
   CacheInode(std::make_shared<const Inode>(std::move(inode)));
@@ -162,6 +163,7 @@ void Tables::DeleteInode(const Inode& inode) {
   const std::shared_ptr<const Inode> stored = ShareInode(inode.id);
   UpdateIndexes(inode.id, *stored, Inode{});
   versions_.PrepareInodeWrite(*stored);
+  if (inode.IsProjectRoot()) root_permissions_.PrepareWrite(inode.id, {});
   store_.Delete(MakeKey(kInodeTag, inode.id));
   UncacheInode(inode.id);
   if (inode.project &&

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/key.h"
+#include "metadata/state/root_permissions.h"
 #include "metadata/state/row_versions.h"
 #include "metadata/state/schema.h"
 #include "metadata/state/usage_table.h"
@@ -66,6 +67,7 @@ class Tables {
     store_.Delete(key);
   }
   RowVersions& versions() { return versions_; }
+  RootPermissions& root_permissions() { return root_permissions_; }
   const UsageTable& usage() const { return usage_; }
 
   // Calls `visitor(key, value)` for [begin, end) until it returns false.
@@ -175,6 +177,7 @@ class Tables {
 
   ShardStore& store_;
   RowVersions versions_;
+  RootPermissions root_permissions_{store_, versions_};
   UsageTable usage_{store_};
   uint64_t log_index_ = 0;
   std::array<uint64_t, kGroupVersionCount> group_versions_{};

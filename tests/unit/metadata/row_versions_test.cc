@@ -1,3 +1,5 @@
+#include <random>
+
 #include "metadata/state/row_normalization.h"
 #include "simulation/environment/random.h"
 #include "unit/metadata/shard_state_fixture.h"
@@ -234,6 +236,34 @@ TEST_F(RowVersionsTest, MalformedVersionIsRefused) {
   EXPECT_FALSE(NormalizeRow(MakeKey(kVersionTag, kJournalTag, InodeId{1}, number), "").ok());
   EXPECT_FALSE(NormalizeRow(MakeKey(kChangeTag, kRootProject, number), "").ok());
   EXPECT_FALSE(NormalizeRow(MakeKey(kSnapshotTag, kRootProject), "").ok());
+}
+
+TEST_F(RowVersionsTest, OmittedRootHasThePermissionsOfEachSnapshotFromLevel2On) {
+  const ProjectId outer = CreateProject("outer");
+  const ProjectId scratch = CreateProject("scratch");
+  const InodeId root = GetProjectRoot(scratch);
+  std::map<SnapshotId, uint32_t> expected_modes{
+      {TakeSnapshot(kRootProject, {scratch}), S_IFDIR | 0700}};
+  TakeValue(Apply(SetLevelsCommand{{kLevel2, kLevel1}}));
+  std::minstd_rand random;
+  for (int step = 0; step < 2000; ++step) {
+    if (const uint32_t choice = random() % 3; choice == 0) {
+      const uint32_t permissions = random() % 01000;
+      TakeValue(
+          Execute(kMountA, SetAttributesOperation{.inode = root, .permissions = permissions}));
+    } else if (choice == 1 && expected_modes.size() < 8) {
+      const SnapshotId snapshot =
+          random() % 2 == 0 ? TakeSnapshot(outer) : TakeSnapshot(kRootProject, {scratch});
+      expected_modes[snapshot] = GetInode(root).attributes.mode;
+    } else if (step > 20 && !expected_modes.empty()) {
+      const auto position = std::next(expected_modes.begin(),
+                                      static_cast<ptrdiff_t>(random() % expected_modes.size()));
+      DeleteSnapshot(expected_modes.extract(position).key());
+    }
+    for (const auto& [snapshot, mode] : expected_modes)
+      ASSERT_EQ(tables_.root_permissions().GetOmittedRoot(snapshot, root).attributes.mode, mode);
+    ASSERT_LE(CountRows(kRootPermissionsTag), std::ssize(expected_modes));
+  }
 }
 
 TEST_F(RowVersionsTest, ScratchProjectIsNotRetained) {
