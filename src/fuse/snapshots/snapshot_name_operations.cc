@@ -27,8 +27,8 @@ uint64_t GetListInodeNumber(ProjectId project) {
   return (UINT64_MAX << kIndexShift) | project.value;
 }
 
-std::optional<ProjectId> FindListProject(const KernelRequest& request) {
-  return SnapshotNodeTable::FindListProject(request.node());
+std::optional<ProjectId> FindListProject(KernelRequest& request) {
+  return request.session().snapshot_nodes.FindListProject(request.node());
 }
 
 // Reads use the page cache, so a large st_blksize would only enlarge the buffers of stdio and
@@ -78,13 +78,15 @@ Task<Result<InodePointer>> ReadSnapshotInode(KernelRequest& request) {
 
 Task<Status> LookUpSnapshotRoot(KernelRequest& request, ProjectId project, std::string name) {
   SnapshotReader& reader = request.session().snapshots;
+  const KernelNodeId list_parent =
+      request.session().snapshot_nodes.FindNode(request.node())->location.list_parent;
   const auto [snapshots, expiry] = HIVEFS_CO_TRY(co_await reader.ListSnapshots(project));
   const auto found = std::ranges::find(snapshots, name, &NamedSnapshot::name);
   if (found == snapshots.end()) co_return Status::FromErrno(ENOENT);
   const InodePointer root =
       HIVEFS_CO_TRY(co_await reader.GetInode(found->id, GetProjectRoot(project)));
   fuse_entry_param entry =
-      GrantSnapshotEntry(request, {found->id, found->index, {}, project}, *root);
+      GrantSnapshotEntry(request, {found->id, found->index, {}, project, list_parent}, *root);
   entry.entry_timeout = std::max(0.0, std::chrono::duration<double>(expiry - GetTime()).count());
   SendSnapshotEntry(request, entry);
   co_return Status();
@@ -206,17 +208,19 @@ Task<Status> HandleSnapshotListing(KernelRequest& request, size_t size, uint64_t
 }  // namespace
 
 void ReplySnapshotListEntry(KernelRequest& request, ProjectId project) {
-  const fuse_entry_param entry{.ino = SnapshotNodeTable::GetListNode(project).value,
+  const SnapshotInode list{.list_project = project, .list_parent = request.node()};
+  const fuse_entry_param entry{.ino = request.session().snapshot_nodes.AddLookup(list).value,
                                .attr = MakeListStat(request, project),
                                .attr_timeout = kListTimeoutSeconds,
                                .entry_timeout = kListTimeoutSeconds};
-  request.SendReply(fuse_reply_entry, &entry);
+  SendSnapshotEntry(request, entry);
 }
 
 Result<SnapshotInode> GetSnapshotInode(KernelRequest& request) {
+  if (FindListProject(request)) return Status::FromErrno(EISDIR);
   if (const auto* node = request.session().snapshot_nodes.FindNode(request.node()))
     return node->location;
-  return Status::FromErrno(FindListProject(request) ? EISDIR : ESTALE);
+  return Status::FromErrno(ESTALE);
 }
 
 Task<Status> HandleSnapshotXattr(KernelRequest& request, std::string name, size_t capacity) {

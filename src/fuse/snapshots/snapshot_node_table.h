@@ -10,14 +10,16 @@
 
 namespace hivefs {
 
-// One inode of one snapshot.
+// One inode of one snapshot, or without a snapshot, the directory that lists those of a project.
 struct SnapshotInode {
   SnapshotId snapshot;
   uint32_t index = 0;  // See SnapshotInfo. It is 0 in a mount of one snapshot.
   InodeId inode;
-  // The project whose list leads to this node. A snapshot of the pool is in several lists, and the
-  // kernel permits only one path to a directory's node.
+  // The project whose list leads to this node, and the live node that has the list. The kernel
+  // permits only one path to a directory's node. But a snapshot of the pool is in several lists,
+  // and a project's root can have several nodes after another host has moved it.
   ProjectId list_project;
+  KernelNodeId list_parent;
 };
 
 // The kernel's nodes in snapshots. Their ids are never reused, and differ from those of the live
@@ -34,14 +36,12 @@ class SnapshotNodeTable {
   explicit SnapshotNodeTable(uint64_t skipped_id_count = 0)
       : last_node_{kFirstTableNode + skipped_id_count} {}
 
-  static bool IsSnapshotNode(KernelNodeId node) { return node.value >= kFirstListNode; }
-  // The directory that lists the snapshots of a project, or of the pool, has no entry in this
-  // table.
-  static KernelNodeId GetListNode(ProjectId project) { return {kFirstListNode + project.value}; }
+  static bool IsSnapshotNode(KernelNodeId node) { return node.value >= kFirstTableNode; }
   // Returns nullopt unless `node` is a list.
-  static std::optional<ProjectId> FindListProject(KernelNodeId node) {
-    if (node.value < kFirstListNode || node.value >= kFirstTableNode) return std::nullopt;
-    return ProjectId{node.value - kFirstListNode};
+  std::optional<ProjectId> FindListProject(KernelNodeId node) {
+    const Node* found = FindNode(node);
+    if (found == nullptr || found->location.snapshot.number) return std::nullopt;
+    return found->location.list_project;
   }
 
   // Returns nullptr for an unknown node. The pointer is valid until the table changes.
@@ -73,13 +73,12 @@ class SnapshotNodeTable {
   absl::flat_hash_set<InodeId> roots_with_list;
 
  private:
-  using NodeKey = std::tuple<SnapshotId, InodeId, ProjectId>;
+  using NodeKey = std::tuple<SnapshotId, InodeId, ProjectId, KernelNodeId>;
 
-  static constexpr uint64_t kFirstListNode = uint64_t{6} << 61;
   static constexpr uint64_t kFirstTableNode = uint64_t{7} << 61;
 
   static NodeKey MakeNodeKey(const SnapshotInode& location) {
-    return {location.snapshot, location.inode, location.list_project};
+    return {location.snapshot, location.inode, location.list_project, location.list_parent};
   }
 
   absl::flat_hash_map<KernelNodeId, Node> nodes_;
