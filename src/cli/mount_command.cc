@@ -145,7 +145,8 @@ Status RunMount(MountArguments& arguments) {
   HIVEFS_TRY(CheckMountRequirements());
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
   FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
-  const MountPoint mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
+  const MountPoint mount_point =
+      HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point, arguments.snapshot.has_value()));
   arguments.fuse.mount_point = mount_point.path;
   arguments.fuse.dead_device = mount_point.dead_device;
   if (options.read_only) arguments.fuse.kernel_options.SetFlag("ro");

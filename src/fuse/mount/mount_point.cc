@@ -26,11 +26,11 @@ Result<struct statx> GetCachedAttributes(const std::string& path) {
   return attributes;
 }
 
-Status ProbeMountPoint(const std::string& path) {
+Result<HostStatus> ProbeMountPoint(const std::string& path) {
   AbortOrphanedConnection(path);
-  const Status status = QueryMountStatus(path).status();
+  const Result<HostStatus> status = QueryMountStatus(path);
   // The process may have been killed during the query.
-  return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
+  return AbortOrphanedConnection(path) ? QueryMountStatus(path) : status;
 }
 
 // True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
@@ -57,15 +57,17 @@ Result<std::string> NormalizeMountPath(const std::string& text) {
 
 }  // namespace
 
-Result<MountPoint> PrepareMountPoint(const std::string& text) {
+Result<MountPoint> PrepareMountPoint(const std::string& text, bool is_snapshot) {
   const std::string path = HIVEFS_TRY(NormalizeMountPath(text));
   while (true) {
-    const Status status = ProbeMountPoint(path);
+    const Result<HostStatus> running_mount = ProbeMountPoint(path);
+    const Status status = running_mount.status();
     if (status.code() == ErrorCode::kTimeout) return status;
     const bool is_dead = status.code() == ErrorCode::kUnavailable;
     const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));
     const bool is_mount_root = (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-    if (is_dead && (!is_mount_root || CoversHivefsMount(attributes.stx_mnt_id))) {
+    // An earlier snapshot may be mounted beneath a dead one, and must stay hidden.
+    if (is_dead && (!is_mount_root || (!is_snapshot && CoversHivefsMount(attributes.stx_mnt_id)))) {
       if (umount2(path.c_str(), MNT_DETACH) != 0) {
         return Status::FromErrno(
             errno,
@@ -76,7 +78,7 @@ Result<MountPoint> PrepareMountPoint(const std::string& text) {
     if (!is_dead && !S_ISDIR(attributes.stx_mode)) {
       return Status::FromErrno(ENOTDIR, "mount point " + path);
     }
-    if (status.ok() && is_mount_root) {
+    if (status.ok() && is_mount_root && !(is_snapshot && running_mount->is_read_only)) {
       return MakeError(ErrorCode::kBusy, "hivefs is already mounted at {}; unmount it first", path);
     }
     if (!is_dead) return MountPoint{path};

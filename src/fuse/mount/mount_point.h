@@ -18,9 +18,9 @@ struct MountPoint {
   std::optional<dev_t> dead_device;  // Of the dead mount at `path`.
 };
 
-// Leaves at most one dead mount at the path `text`. Fails if that is no directory, or is the mount
-// point of a running hivefs.
-Result<MountPoint> PrepareMountPoint(const std::string& text);
+// Fails if the path `text` is no directory, or is the mount point of a running hivefs. The mount of
+// a snapshot may cover a read-only mount, though. Any other mount leaves at most one dead mount.
+Result<MountPoint> PrepareMountPoint(const std::string& text, bool is_snapshot);
 
 // Calls move_mount(2) for the detached mount `root`. Returns false and sets errno if that fails.
 bool AttachMount(const FileDescriptor& root, const std::string& path, unsigned flags = 0);
