@@ -1,5 +1,7 @@
 #include "admin/snapshots.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
@@ -59,6 +61,14 @@ Result<SnapshotSchedule> ParseSnapshotSchedule(std::string_view text) {
     if (fields.size() != 2 || !absl::SimpleAtoi(fields[1], &keep_count)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "invalid rule {:?}: expected INTERVAL:COUNT, such as 1h:24", rule);
+    }
+    // Other filesystems' schedules use M for months, and ParseDuration ignores the case of a unit.
+    if (absl::EndsWith(absl::StripAsciiWhitespace(fields[0]), "M")) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "invalid rule {:?}: the unit M is ambiguous; use m for minutes, or 30d for a "
+          "month",
+          rule);
     }
     const Duration interval = HIVEFS_TRY(ParseDuration(fields[0]));
     if (interval % 1s != 0s) {

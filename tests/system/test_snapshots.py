@@ -186,6 +186,7 @@ def test_invalid_requests_name_their_cause_and_change_nothing(start_cluster):
         ("1500ms:3", "whole number of seconds"),
         ("0:3", "outside the range"),
         ("1h:0", "at least 1 snapshot"),
+        ("1d:7,1M:12", "the unit M is ambiguous"),
         ("1h:2,60m:3", "two rules"),
         ("1h:200,1d:56", "the limit is 255"),
     ):
