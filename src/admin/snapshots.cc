@@ -32,11 +32,16 @@ std::string FormatCreateTime(const SnapshotInfo& snapshot) {
   return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(snapshot.create_time.seconds));
 }
 
-// Returns the snapshots that hold space, each with its size, the largest first.
-std::vector<std::string> ListSpaceHolders(const SnapshotSurvey& survey) {
+bool IsKeptByMirror(const SurveyedSnapshot& snapshot) {
+  return snapshot.info.IsHeldByMirror() || snapshot.is_last_mirror_copy;
+}
+
+// Returns the snapshots that hold space, each with its size, the largest first. With
+// `is_for_removal` it omits a mirror's last copy.
+std::vector<std::string> ListSpaceHolders(const SnapshotSurvey& survey, bool is_for_removal) {
   std::multimap<uint64_t, std::string, std::greater<>> names;
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
-    if (snapshot.usage.extent_bytes > 0)
+    if (snapshot.usage.extent_bytes > 0 && !(is_for_removal && snapshot.is_last_mirror_copy))
       names.emplace(snapshot.usage.extent_bytes, snapshot.info.GetLabel());
   }
   std::vector<std::string> holders;
@@ -119,6 +124,7 @@ JsonValue ConvertSnapshotsToJson(const SnapshotSurvey& survey) {
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
     entries.push_back(ConvertSnapshotToJson(snapshot.info));
     entries.back().update({{"state", snapshot.GetStateName()},
+                           {"is_held", snapshot.info.is_held || IsKeptByMirror(snapshot)},
                            {"changed_row_count", if_known(snapshot.usage.version_count)},
                            {"retained_bytes", if_known(snapshot.usage.extent_bytes)}});
   }
@@ -131,6 +137,7 @@ std::string FormatSnapshotTable(const SnapshotSurvey& survey) {
   for (const SurveyedSnapshot& snapshot : survey.snapshots) {
     std::vector<std::string> reasons = FormatIntervals(snapshot.info);
     if (snapshot.info.is_held) reasons.emplace_back("hold");
+    if (IsKeptByMirror(snapshot)) reasons.emplace_back("mirror");
     const std::vector<std::string> hosts = ListLackingHostNames(snapshot.info);
     rows.push_back({snapshot.info.name,
                     snapshot.info.project_name.empty() ? "-" : snapshot.info.project_name,
@@ -143,7 +150,7 @@ std::string FormatSnapshotTable(const SnapshotSurvey& survey) {
 }
 
 std::string SummarizeSnapshots(const SnapshotSurvey& survey) {
-  const std::vector<std::string> holders = ListSpaceHolders(survey);
+  const std::vector<std::string> holders = ListSpaceHolders(survey, /*is_for_removal=*/false);
   return fmt::format("{}; {}", survey.snapshots.size(),
                      holders.empty()
                          ? "none retains removed or replaced data"
@@ -154,7 +161,13 @@ void CheckSnapshots(const SnapshotSurvey& survey, std::vector<PoolWarning>& warn
   for (PoolWarning& warning : warnings) {
     if (survey.snapshots.empty() || (warning.code != "pool_full" && warning.code != "low_space"))
       continue;
-    const std::vector<std::string> holders = ListSpaceHolders(survey);
+    const std::vector<std::string> holders = ListSpaceHolders(survey, /*is_for_removal=*/true);
+    if (std::ranges::any_of(survey.snapshots, &SurveyedSnapshot::is_last_mirror_copy)) {
+      warning.action +=
+          " This pool is a mirror: delete files in its source, or add space, and the next `hivefs "
+          "mirror run` continues.";
+      if (holders.empty()) continue;
+    }
     warning.action += " Removing a file frees no space while a snapshot has it";
     if (!holders.empty())
       warning.action += ", and removed or replaced data is retained by " + SummarizeNames(holders);

@@ -1,7 +1,10 @@
 #include "audit/snapshot_survey.h"
 
+#include <ranges>
 #include <set>
 
+#include "protocol/mirror.h"
+#include "protocol/mirror_names.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -32,6 +35,21 @@ void AddShardReports(const ListSnapshotsReply& before, const ListSnapshotsReply&
         later != snapshots.end() && later->second.info.state == SnapshotState::kComplete) {
       later->second.lost_shards.push_back(shard);
     }
+  }
+}
+
+Task<> MarkLastMirrorCopy(ShardRouter& router, std::vector<SurveyedSnapshot>& snapshots,
+                          TimePoint deadline) {
+  const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+  for (SurveyedSnapshot& snapshot : std::views::reverse(snapshots)) {
+    if (snapshot.GetStateName() != "complete" ||
+        !snapshot.info.name.starts_with(GetMirrorPrefix(map->pool))) {
+      continue;
+    }
+    const auto reply = co_await router.Call(map->GetMetadataShard(kRootInode).id,
+                                            GetMirrorStateRequest{}, deadline);
+    snapshot.is_last_mirror_copy = !reply.ok() || reply->state;
+    break;
   }
 }
 
@@ -72,6 +90,7 @@ Task<Result<SnapshotSurvey>> SurveySnapshots(ShardRouter& router, ProjectId proj
   std::ranges::sort(survey.snapshots, {}, [](const auto& snapshot) {
     return std::pair(snapshot.info.id.number, snapshot.info.id.project);
   });
+  co_await MarkLastMirrorCopy(router, survey.snapshots, get_deadline());
   co_return survey;
 }
 
@@ -100,7 +119,7 @@ Task<Result<SnapshotAudit>> AuditSnapshots(ShardRouter& router,
   HIVEFS_CO_TRY(survey.shard_error);
   SnapshotAudit audit;
   std::map<SnapshotNumber, std::string> names;
-  for (const auto& [info, usage, is_unknown, lost_shards] : survey.snapshots) {
+  for (const auto& [info, usage, is_unknown, lost_shards, is_last_mirror_copy] : survey.snapshots) {
     names[info.id.number] = info.name;
     const auto report = [&](const std::string& problem) {
       audit.problems.push_back(fmt::format("snapshot {}: {}", info.GetLabel(), problem));

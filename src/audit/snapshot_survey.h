@@ -12,6 +12,8 @@ struct SurveyedSnapshot {
   // Only metadata shards know it, because some group has lost log entries. Its name is made up.
   bool is_unknown = false;
   std::vector<ShardId> lost_shards;  // These should retain it, and do not.
+  // The pool is a mirror, and this is the newest of its copies that no shard has lost.
+  bool is_last_mirror_copy = false;
 
   // "complete", "creating", "deleting", "damaged" or "unknown".
   std::string_view GetStateName() const;
@@ -25,7 +27,7 @@ struct SnapshotSurvey {
 };
 
 // Compares the control group's list of snapshots with those of the metadata shards. Each of the
-// three rounds of requests gets `timeout`, if that is set. kRootProject also selects the snapshots
+// rounds of requests gets `timeout`, if that is set. kRootProject also selects the snapshots
 // of all projects.
 Task<Result<SnapshotSurvey>> SurveySnapshots(ShardRouter& router, ProjectId project,
                                              std::optional<Duration> timeout);

@@ -4,6 +4,7 @@
 
 #include "admin/formatting.h"
 #include "admin/mirror/mirror.h"
+#include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
 #include "config/quantity.h"
@@ -67,6 +68,25 @@ std::string FormatCopy(const MirroredSnapshot& snapshot) {
   return fmt::format("{}, of {}", snapshot.name, FormatCopyTime(snapshot));
 }
 
+void PrintLackingHosts(const std::vector<std::string>& names) {
+  if (!names.empty())
+    fmt::print("It has the files of {} as last committed.\n", SummarizeNames(names));
+}
+
+// Only the mirror's snapshot of a copy records the hosts that the copy lacks.
+bool HasUnknownHosts(const LastCopy& last) {
+  return !last.snapshot && last.copy.source_number != kEmptyTree;
+}
+
+// Prints what `last` lacks, compared with the source at the time of the mirror's `base`.
+void PrintOmissions(const LastCopy& last, const MirroredSnapshot& base) {
+  if (last.snapshot) PrintLackingHosts(ListLackingHostNames(*last.snapshot));
+  if (HasUnknownHosts(last))
+    fmt::print("The mirror has no record of whether that copy lacks the files of a host.\n");
+  if (last.copy.name != base.name && base.source_number != kEmptyTree)
+    fmt::print("A loss of log entries has damaged the later copy {}.\n", FormatCopy(base));
+}
+
 // Returns the result of `operation`, and shows its steps on a terminal.
 template <typename Value>
 Task<Result<Value>> ComputeWithProgress(
@@ -89,6 +109,7 @@ Task<Status> RunMirrorCopy(MirrorPools pools, const MirrorArguments& arguments) 
   if (arguments.use_json) {
     fmt::print("{}", FormatJson({{"snapshot", ConvertCopyToJson(result.snapshot)},
                                  {"is_resumed", result.is_resumed},
+                                 {"has_compared_all_files", result.has_compared_all_rows},
                                  {"lacking_hosts", result.lacking_hosts},
                                  {"omitted_project_count", result.omitted_project_count},
                                  {"changed_name_count", result.progress.link_count},
@@ -99,29 +120,37 @@ Task<Status> RunMirrorCopy(MirrorPools pools, const MirrorArguments& arguments) 
              result.is_resumed ? "Finished an interrupted copy, and copied" : "Copied",
              FormatCopy(result.snapshot), result.progress.link_count,
              FormatSize(result.progress.copied_bytes));
-  if (!result.lacking_hosts.empty())
-    fmt::print("It has the files of {} as last committed.\n", SummarizeNames(result.lacking_hosts));
+  PrintLackingHosts(result.lacking_hosts);
   if (result.omitted_project_count > 0)
     fmt::print("It omits the files of {} scratch projects.\n", result.omitted_project_count);
+  if (!result.held_source_snapshots.empty()) {
+    fmt::print("The source keeps {} and its data until `hivefs snapshot release` ends the hold.\n",
+               SummarizeNames(result.held_source_snapshots));
+  }
   co_return Status();
 }
 
 Task<Status> RunMirrorStatus(MirrorPools pools, const MirrorArguments& arguments) {
-  const MirrorState state = HIVEFS_CO_TRY(co_await GetMirrorState(pools.mirror));
-  const bool has_copy = state.base.source_number != kEmptyTree;
-  const int64_t age = pools.environment.GetWallTime().seconds - state.base.create_time.seconds;
+  const MirrorStatus status = HIVEFS_CO_TRY(co_await GetMirrorStatus(pools.mirror));
+  const auto& [state, last] = status;
+  const bool has_copy = last.copy.source_number != kEmptyTree;
+  const int64_t age = pools.environment.GetWallTime().seconds - last.copy.create_time.seconds;
   const std::string source_pool = fmt::format("{:016x}", state.source_pool);
   if (arguments.use_json) {
-    fmt::print("{}", FormatJson({{"source_pool", source_pool},
-                                 {"snapshot", ConvertCopyToJson(state.base)},
-                                 {"age_seconds", has_copy ? JsonValue(age) : JsonValue()},
-                                 {"partial_snapshot", ConvertCopyToJson(state.target)},
-                                 {"is_promoting", state.is_promoting}}));
+    const JsonValue lacking_hosts = ListLackingHostNames(last.snapshot.value_or(SnapshotInfo{}));
+    fmt::print("{}",
+               FormatJson({{"source_pool", source_pool},
+                           {"snapshot", ConvertCopyToJson(last.copy)},
+                           {"lacking_hosts", HasUnknownHosts(last) ? JsonValue() : lacking_hosts},
+                           {"age_seconds", has_copy ? JsonValue(age) : JsonValue()},
+                           {"partial_snapshot", ConvertCopyToJson(state.target)},
+                           {"is_promoting", state.is_promoting}}));
     co_return Status();
   }
-  fmt::print("Source pool:    {}\nComplete copy:  {}{}\nPartial copy:   {}\n", source_pool,
-             FormatCopy(state.base), has_copy ? fmt::format(" ({} s ago)", age) : "",
-             FormatCopy(state.target.value_or(MirroredSnapshot{})));
+  fmt::print("Source pool:    {}\nComplete copy:  {}{}\n", source_pool, FormatCopy(last.copy),
+             has_copy ? fmt::format(" ({} s ago)", age) : "");
+  PrintOmissions(last, state.base);
+  fmt::print("Partial copy:   {}\n", FormatCopy(state.target.value_or(MirroredSnapshot{})));
   if (state.is_promoting) fmt::print("A promotion is unfinished; run `hivefs mirror promote`.\n");
   co_return Status();
 }
@@ -130,19 +159,28 @@ Task<Status> RunMirrorVerify(MirrorPools pools, const MirrorArguments& arguments
   const auto result = HIVEFS_CO_TRY(co_await ComputeWithProgress<MirrorVerification>(
       pools.mirror, [&](const StepCallback& report_step) {
         report_step("comparing the snapshots");
-        return VerifyMirror(pools.mirror, *pools.source);
+        return VerifyMirror(pools.environment, pools.mirror, *pools.source);
       }));
-  const bool is_equal = result.have_equal_links && result.differing_inodes.empty();
+  const bool has_equal_rows = result.have_equal_links && result.differing_inodes.empty();
+  const size_t damaged_count = result.inodes_with_missing_chunks.size();
+  const bool is_equal = has_equal_rows && damaged_count == 0;
   if (arguments.use_json) {
     fmt::print("{}", FormatJson({{"snapshot", ConvertCopyToJson(result.snapshot)},
                                  {"is_equal", is_equal},
                                  {"name_count", result.link_count},
-                                 {"differing_inode_count", result.differing_inodes.size()}}));
+                                 {"differing_inode_count", result.differing_inodes.size()},
+                                 {"damaged_file_count", damaged_count}}));
   } else if (is_equal) {
     fmt::print("Snapshot {} is equal in both pools, with {} names.\n", result.snapshot.name,
                result.link_count);
   }
   if (is_equal) co_return Status();
+  if (has_equal_rows) {
+    co_return MakeError(ErrorCode::kCorruption,
+                        "the mirror lacks chunks of {} files of snapshot {}; `hivefs mirror run` "
+                        "sends them again",
+                        damaged_count, result.snapshot.name);
+  }
   co_return MakeError(ErrorCode::kCorruption,
                       "the names of snapshot {0} are {1}, and {2} inodes differ; run `hivefs fsck` "
                       "in both pools. Once you release and remove {0} in the source, the next "
@@ -152,13 +190,15 @@ Task<Status> RunMirrorVerify(MirrorPools pools, const MirrorArguments& arguments
 }
 
 Task<Status> RunMirrorPromote(MirrorPools pools, const MirrorArguments& arguments) {
-  const auto snapshot = HIVEFS_CO_TRY(co_await ComputeWithProgress<MirroredSnapshot>(
-      pools.mirror, [&](const StepCallback& report_step) {
+  const MirrorState state = HIVEFS_CO_TRY(co_await GetMirrorState(pools.mirror));
+  const auto last = HIVEFS_CO_TRY(
+      co_await ComputeWithProgress<LastCopy>(pools.mirror, [&](const StepCallback& report_step) {
         report_step("promoting the mirror");
         return PromoteMirror(pools.environment, pools.mirror, arguments.allows_empty);
       }));
   fmt::print("Hosts can now mount and change this pool. Its last copy: {}.\n",
-             FormatCopy(snapshot));
+             FormatCopy(last.copy));
+  PrintOmissions(last, state.base);
   co_return Status();
 }
 
@@ -199,7 +239,7 @@ void AddMirrorCommand(CLI::App& program) {
   add_command("promote", "Make the mirror an ordinary pool, with the files of its last copy",
               RunMirrorPromote, /*needs_source=*/false)
       .add_flag("--allow-empty", arguments->allows_empty,
-                "Proceed although no copy has completed, and discard the partial one");
+                "Proceed although the mirror has no complete copy, and discard the partial one");
 }
 
 const CommandRegistration kMirrorRegistration(AddMirrorCommand);

@@ -3,6 +3,7 @@
 #include "admin/snapshots.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
+#include "protocol/mirror_names.h"
 
 namespace hivefs {
 namespace {
@@ -82,7 +83,8 @@ Task<Status> RunSnapshotList(ShardRouter& router, const SnapshotArguments& argum
 
 // Fails unless all `names` exist, so that a mistyped one changes nothing.
 Task<Result<std::vector<SnapshotInfo>>> FindSnapshots(ShardRouter& router,
-                                                      const SnapshotArguments& arguments) {
+                                                      const SnapshotArguments& arguments,
+                                                      bool is_for_removal = false) {
   HIVEFS_CO_TRY(co_await RequireSnapshotLevels(router));
   const SnapshotSurvey survey =
       HIVEFS_CO_TRY(co_await SurveySnapshots(router, kRootProject, kSnapshotSurveyTimeout));
@@ -98,13 +100,16 @@ Task<Result<std::vector<SnapshotInfo>>> FindSnapshots(ShardRouter& router,
                           "and those of a project need --project",
                           name, arguments.project.empty() ? "" : " in that project");
     }
+    // A control leader of release 0.4.0 would remove it.
+    if (is_for_removal && found->is_last_mirror_copy) co_return MakeLastCopyError(name);
     snapshots.push_back(found->info);
   }
   co_return snapshots;
 }
 
 Task<Status> RunSnapshotRemove(ShardRouter& router, const SnapshotArguments& arguments) {
-  const auto snapshots = HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments));
+  const auto snapshots =
+      HIVEFS_CO_TRY(co_await FindSnapshots(router, arguments, /*is_for_removal=*/true));
   for (const SnapshotInfo& snapshot : snapshots) {
     HIVEFS_CO_TRY(co_await CallControlLeader(router, RemoveSnapshotRequest{snapshot.id}));
     fmt::print("Removed snapshot {}.\n", snapshot.name);

@@ -46,8 +46,19 @@ Status DescribeLackingHosts(const std::vector<LackingHost>& hosts) {
                    hosts.size(), fmt::join(names, ", "));
 }
 
+std::vector<ProjectId> ListOmittedProjects(const ProjectCatalog& catalog,
+                                           const SnapshotInfo& snapshot) {
+  std::vector<ProjectId> ids;
+  if (snapshot.id.project != kRootProject) return ids;
+  for (const auto& [id, project] : catalog.projects()) {
+    if (project.is_scratch) ids.push_back(id);
+  }
+  return ids;
+}
+
 // A `mirror run` that has stalled can request the snapshot of its copy after later runs have
-// changed the tree. A mirror never returns to an earlier base, so a base that still has `name`
+// changed the tree. A mirror that leaves a base without a snapshot has a target, and so refuses
+// cuts, until it completes that copy again or abandons its name. So a base that still has `name`
 // after the cut also had it during the cut.
 Task<Status> CheckMirrorCopy(ShardRouter& router, std::string name) {
   const std::shared_ptr<const ShardMap> map = router.GetShardMap();
@@ -97,12 +108,13 @@ Task<Result<SnapshotInfo>> SnapshotDriver::HandleRequest(CreateSnapshotRequest r
   snapshots.reserve(projects.size());
   for (const ProjectId project : projects)
     snapshots.push_back({.id = {project}, .name = request.name, .request_id = request.request_id});
+  if (request.lacking_hosts) snapshots.front().lacking_hosts = *std::move(request.lacking_hosts);
   co_return co_await RunDetached(CreateSnapshots(std::move(snapshots), request.is_strict));
 }
 
 Task<Result<EmptyReply>> SnapshotDriver::HandleRequest(RemoveSnapshotRequest request) {
   HIVEFS_CO_TRY(co_await AdmitRequest(kRootProject));
-  co_return co_await RunDetached(RemoveSnapshot(request.snapshot));
+  co_return co_await RunDetached(RemoveSnapshot(request));
 }
 
 Task<Result<EmptyReply>> SnapshotDriver::HandleRequest(HoldSnapshotRequest request) {
@@ -261,9 +273,7 @@ Task<Status> SnapshotDriver::CheckPoolForCut() {
                                          GetTime() + kSpaceCheckTimeout);
   for (size_t index = 0; index < spaces.size(); ++index) {
     const Result<ChunkSpace>& space = spaces[index];
-    if (space.ok() && !map->nodes[index].is_removing &&
-        (GetSpaceLevel(*space) != SpaceLevel::kAvailable ||
-         space->first_disk_level != FirstDiskLevel::kAvailable)) {
+    if (space.ok() && !map->nodes[index].is_removing && !HasSpaceForSnapshot(*space)) {
       co_return MakeError(ErrorCode::kNoSpace,
                           "no space is left on {}, and a new snapshot would keep the removal of "
                           "files from freeing any",
@@ -284,11 +294,7 @@ Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(std::vector<SnapshotInfo> snap
   const Timestamp now = environment_.GetWallTime();
   CutRequest cut{.number = ChooseNumber(std::max(catalog_.last_number(), last_shard_number_), now),
                  .max_delay_ms = static_cast<uint32_t>(max_delay / 1ms)};
-  if (snapshots.front().id.project == kRootProject) {
-    for (const auto& [id, project] : state_.projects().projects()) {
-      if (project.is_scratch) cut.omitted_projects.push_back(id);
-    }
-  }
+  cut.omitted_projects = ListOmittedProjects(state_.projects(), snapshots.front());
   for (SnapshotInfo& snapshot : snapshots) {
     snapshot.create_time = now;
     snapshot.id.number = cut.number;
@@ -299,6 +305,11 @@ Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(std::vector<SnapshotInfo> snap
   co_await CommitChange({.stored_snapshots = snapshots});
   Result<std::vector<LackingHost>> hosts = co_await RunSnapshotCut(router_, std::move(cut));
   if (hosts.ok() && is_strict && !hosts->empty()) hosts = DescribeLackingHosts(*hosts);
+  // The snapshot would have the files of a new project inside an omitted one, but no path to them.
+  if (hosts.ok() && ListOmittedProjects(state_.projects(), snapshots.front()) !=
+                        snapshots.front().omitted_projects) {
+    hosts = MakeError(ErrorCode::kBusy, "the set of scratch projects changed during the cut");
+  }
   for (const SnapshotInfo& snapshot : snapshots) {
     if (!hosts.ok()) break;
     if (Status status = co_await CheckMirrorCopy(router_, snapshot.name); !status.ok())
@@ -312,7 +323,7 @@ Task<Result<SnapshotInfo>> SnapshotDriver::TryCut(std::vector<SnapshotInfo> snap
   }
   for (SnapshotInfo& snapshot : snapshots) {
     snapshot.state = SnapshotState::kComplete;
-    snapshot.lacking_hosts = *hosts;
+    std::ranges::copy(*hosts, std::back_inserter(snapshot.lacking_hosts));
   }
   co_await CommitChange({.stored_snapshots = snapshots});
   for (const SnapshotInfo& snapshot : snapshots) unchecked_projects_.insert(snapshot.id.project);
@@ -330,7 +341,33 @@ uint32_t SnapshotDriver::ChooseIndex(ProjectId project) const {
   return index;
 }
 
-Task<Result<EmptyReply>> SnapshotDriver::RemoveSnapshot(SnapshotId id) {
+Task<Status> SnapshotDriver::CheckLastMirrorCopy(const SnapshotInfo& snapshot) {
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  const std::string prefix = GetMirrorPrefix(map->pool);
+  if (!snapshot.name.starts_with(prefix)) co_return Status();
+  const TimePoint deadline = GetTime() + kShardCheckTimeout;
+  const GetMirrorStateReply reply = HIVEFS_CO_TRY(co_await router_.Call(
+      map->GetMetadataShard(kRootInode).id, GetMirrorStateRequest{}, deadline));
+  if (!reply.state) co_return Status();
+  // A copy that is complete before the shards report is in their reports, unless it is damaged.
+  std::vector<SnapshotId> copies;
+  for (const SnapshotInfo* copy : catalog_.ListCompleteSnapshots(kRootProject)) {
+    if (copy->name.starts_with(prefix)) copies.push_back(copy->id);
+  }
+  for (const auto& reports : HIVEFS_CO_TRY(CollectValues(co_await CallShards(
+           router_, map->metadata_shards, ListShardSnapshotsRequest{}, deadline)))) {
+    std::erase_if(copies, [&](SnapshotId id) {
+      return std::ranges::none_of(reports, [id](const ShardSnapshotReport& report) {
+        return report.snapshot == id && !report.is_deleting;
+      });
+    });
+  }
+  if (copies.empty() || copies.back() != snapshot.id) co_return Status();
+  co_return MakeLastCopyError(snapshot.name);
+}
+
+Task<Result<EmptyReply>> SnapshotDriver::RemoveSnapshot(RemoveSnapshotRequest request) {
+  const SnapshotId id = request.snapshot;
   const Semaphore::Permit permit = co_await change_mutex_.Acquire();
   if (!id.number || id.number.value > kMaxSnapshotNumber) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{} is no snapshot number", id.number);
@@ -343,13 +380,15 @@ Task<Result<EmptyReply>> SnapshotDriver::RemoveSnapshot(SnapshotId id) {
     co_return MakeError(ErrorCode::kFailedPrecondition, "snapshot {} is still being created",
                         snapshot.name);
   }
-  if (snapshot.is_held) {
+  if (snapshot.state != SnapshotState::kComplete) co_return EmptyReply{};
+  HIVEFS_CO_TRY(co_await CheckLastMirrorCopy(snapshot));
+  if (snapshot.is_held || (snapshot.IsHeldByMirror() && !request.ignores_mirror_hold)) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "snapshot {} is held; run `hivefs snapshot release {}{}` first",
                         snapshot.GetLabel(), snapshot.name,
                         id.project ? " --project " + snapshot.project_name : "");
   }
-  if (snapshot.state == SnapshotState::kComplete) co_await BeginDeletion(snapshot);
+  co_await BeginDeletion(snapshot);
   co_return EmptyReply{};
 }
 
@@ -362,6 +401,7 @@ Task<Result<EmptyReply>> SnapshotDriver::HoldSnapshot(HoldSnapshotRequest reques
   }
   SnapshotInfo snapshot = found->second;
   snapshot.is_held = request.is_held;
+  if (!request.is_held && snapshot.IsHeldByMirror()) snapshot.request_id = 0;
   SnapshotCatalogCommand command{.stored_snapshots = {snapshot}};
   co_await CommitChange(std::move(command));
   unchecked_projects_.insert(snapshot.id.project);

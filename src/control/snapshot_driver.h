@@ -42,7 +42,10 @@ class SnapshotDriver {
                                     Duration max_delay);
   uint32_t ChooseIndex(ProjectId project) const;
 
-  Task<Result<EmptyReply>> RemoveSnapshot(SnapshotId id);
+  // Fails if the pool is a mirror, and `snapshot` is the newest of its copies that all metadata
+  // shards retain.
+  Task<Status> CheckLastMirrorCopy(const SnapshotInfo& snapshot);
+  Task<Result<EmptyReply>> RemoveSnapshot(RemoveSnapshotRequest request);
   Task<Result<EmptyReply>> HoldSnapshot(HoldSnapshotRequest request);
   Task<Result<EmptyReply>> SetSchedule(SetSnapshotScheduleRequest request);
   Task<> BeginDeletion(SnapshotInfo snapshot);

@@ -27,6 +27,11 @@ uint64_t GetWritableBytes(uint64_t capacity_bytes);
 SpaceLevel GetSpaceLevel(const ChunkSpace& space);
 // True below kLowSpacePercent of the capacity.
 bool IsNearlyFull(const ChunkSpace& space);
+// True unless the node has only the reserve for chunks or that for metadata left.
+inline bool HasSpaceForSnapshot(const ChunkSpace& space) {
+  return GetSpaceLevel(space) == SpaceLevel::kAvailable &&
+         space.first_disk_level == FirstDiskLevel::kAvailable;
+}
 // A conversion to fragments leaves 1% of the capacity available, so that it causes no ENOSPC.
 bool HasSpaceForConversion(const ChunkSpace& space);
 ChunkSpace GetChunkSpace(const ChunkNodeStatistics& statistics);

@@ -26,6 +26,7 @@ struct MirroredSnapshot {
 };
 
 // A shard with this state serves hosts only its snapshots. That of the root's shard is the pool's.
+// Another shard's names a copy as `base` only while that shard has exactly the copy's rows.
 struct MirrorState {
   PoolId source_pool;
   MirroredSnapshot base;
@@ -109,6 +110,8 @@ struct ListChangedRowsRequest {
   SnapshotNumber earlier;
   SnapshotNumber later;
   std::string cursor;
+  // With kLiveTree as both trees, lists all inodes. Release 0.4.0 then lists nothing.
+  Extension<bool> lists_all_inodes;
 };
 
 // Returns the values of a non-empty prefix of `inodes`. An absent one has id 0.

@@ -27,6 +27,10 @@ static_assert(kMaxSnapshotIndex > kMaxSnapshotCount);
 // other snapshot meanwhile.
 inline constexpr Duration kSnapshotNameLease = 1s;
 
+// `mirror run` creates its snapshots of the source with this request id, which is also its hold on
+// them. So SnapshotInfo::is_held is the operator's alone, under a control leader of any release.
+inline constexpr uint64_t kMirrorHoldRequestId = 0x6d69'7272'6f72'0001;
+
 enum class SnapshotState : uint8_t { kCreating, kComplete, kDeleting };
 
 // A host whose uncommitted changes a snapshot may lack.
@@ -51,6 +55,7 @@ struct SnapshotInfo {
   // The name, with that of its project.
   std::string GetLabel() const;
   bool CoversProject(ProjectId project) const;
+  bool IsHeldByMirror() const { return request_id == kMirrorHoldRequestId; }
 };
 
 // Takes a snapshot in each period of `interval_seconds`, and keeps the newest `keep_count`.
@@ -77,6 +82,8 @@ struct CreateSnapshotRequest {
   bool is_strict = false;   // Fails instead of listing a lacking host.
   // Each gets a snapshot of the same instant as `project`, which is then not kRootProject.
   std::vector<ProjectId> further_projects;
+  // For a mirror's copy: the hosts of the source that it lacks. The snapshot lists them as its own.
+  Extension<std::vector<LackingHost>> lacking_hosts;
 };
 
 // Starts the deletion, also of a snapshot that only metadata shards know. RunGcRequest awaits it.
@@ -86,9 +93,11 @@ struct RemoveSnapshotRequest {
   using Reply = EmptyReply;
 
   SnapshotId snapshot;
+  Extension<bool> ignores_mirror_hold;
 };
 
-// Neither RemoveSnapshotRequest nor retention deletes a held snapshot.
+// Neither RemoveSnapshotRequest nor retention deletes a held snapshot. A release also ends the hold
+// of a mirror.
 struct HoldSnapshotRequest {
   static constexpr Method kMethod{
       .name = "control.HoldSnapshot", .allowed_roles = kAdminRoles, .min_level = kLevel1};

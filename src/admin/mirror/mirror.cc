@@ -1,92 +1,42 @@
 #include "admin/mirror/mirror.h"
 
-#include "admin/mirror/tree_difference.h"
-#include "admin/snapshots.h"
-#include "async/wait.h"
+#include "admin/mirror/mirror_losses.h"
 #include "chunking/hash.h"
-#include "config/quantity.h"
-#include "protocol/mirror_names.h"
 
 namespace hivefs {
 namespace {
 
-// Returns the complete snapshots of `pool` whose names start with `prefix`, oldest first.
-Task<Result<std::vector<SnapshotInfo>>> ListMirrorSnapshots(ShardRouter& pool, std::string prefix) {
-  auto snapshots =
-      HIVEFS_CO_TRY(co_await CallForMirror(pool, kControlShard, ListSnapshotsRequest{})).snapshots;
-  std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
-    return snapshot.id.project != kRootProject || snapshot.state != SnapshotState::kComplete ||
-           !snapshot.name.starts_with(prefix);
-  });
-  co_return snapshots;
+Task<Result<LastCopy>> FindPromotableCopy(ShardRouter& mirror, MirrorState state) {
+  const auto snapshots =
+      HIVEFS_CO_TRY(co_await MirrorSnapshots::List(mirror, mirror.GetShardMap()->pool));
+  if (state.is_promoting) co_return LastCopy{state.base, snapshots.FindByName(state.base.name)};
+  co_return co_await FindLastCopy(mirror, snapshots, state, /*accepts_live_tree=*/true);
 }
 
-Task<Result<std::optional<SnapshotInfo>>> FindMirrorSnapshot(ShardRouter& pool, std::string name) {
-  for (SnapshotInfo& snapshot : HIVEFS_CO_TRY(co_await ListMirrorSnapshots(pool, name))) {
-    if (snapshot.name == name) co_return std::optional(std::move(snapshot));
-  }
-  co_return std::nullopt;
+Status CheckPromotion(const MirrorStatus& status, bool allows_empty) {
+  if (status.last_copy.copy.source_number != kEmptyTree || allows_empty ||
+      status.state.is_promoting)
+    return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "no copy has completed, or a loss of log entries has damaged all of them, so "
+                   "the promoted pool would be empty or lack files; finish `hivefs mirror run`, or "
+                   "pass --allow-empty");
 }
 
-// Returns nullopt if the source has lost or removed `copied`.
-Task<Result<std::optional<SnapshotInfo>>> FindSourceSnapshot(ShardRouter& source,
-                                                             MirroredSnapshot copied) {
-  auto snapshot = HIVEFS_CO_TRY(co_await FindMirrorSnapshot(source, copied.name));
-  co_return snapshot && snapshot->id.number == copied.source_number ? snapshot : std::nullopt;
+}  // namespace
+
+Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror) {
+  const ShardId shard = mirror.GetShardMap()->GetMetadataShard(kRootInode).id;
+  auto reply = HIVEFS_CO_TRY(co_await CallForMirror(mirror, shard, GetMirrorStateRequest{}));
+  if (reply.state) co_return *std::move(reply.state);
+  co_return MakeError(ErrorCode::kFailedPrecondition,
+                      "the pool of --config is not a mirror, or has been promoted");
 }
 
-Task<Status> SetSnapshotHold(ShardRouter& pool, SnapshotId snapshot, bool is_held) {
-  co_return (co_await CallForMirror(pool, kControlShard, HoldSnapshotRequest{snapshot, is_held}))
-      .status();
-}
-
-Task<Status> RemoveHeldSnapshot(ShardRouter& pool, SnapshotId snapshot) {
-  HIVEFS_CO_TRY(co_await SetSnapshotHold(pool, snapshot, /*is_held=*/false));
-  co_return (co_await CallForMirror(pool, kControlShard, RemoveSnapshotRequest{snapshot})).status();
-}
-
-Task<Result<SnapshotInfo>> CreateMirrorSnapshot(ShardRouter& pool, std::string name) {
-  const CreateSnapshotRequest request{kRootProject, std::move(name), GenerateRandom()};
-  co_return co_await CallForMirror(pool, kControlShard, request);
-}
-
-// Returns the mirror's held snapshot of `state.base`, which an interrupted run may not have taken.
-Task<Result<SnapshotId>> RequireBaseSnapshot(ShardRouter& mirror, MirrorState state) {
-  std::optional<SnapshotInfo> base =
-      HIVEFS_CO_TRY(co_await FindMirrorSnapshot(mirror, state.base.name));
-  if (!base && state.target) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "the mirror's snapshot {} was removed during a copy, so its files are of "
-                        "no one instant; copy the source to a new pool",
-                        state.base.name);
-  }
-  // The cut of an interrupted run can still have the name.
-  for (const TimePoint deadline = GetTime() + kMirrorCallTimeout; !base;) {
-    const auto created = co_await CreateMirrorSnapshot(mirror, state.base.name);
-    base = HIVEFS_CO_TRY(co_await FindMirrorSnapshot(mirror, state.base.name));
-    if (base) break;
-    if (created.status().code() != ErrorCode::kAlreadyExists || GetTime() >= deadline)
-      HIVEFS_CO_TRY(created.status().WithContext("the mirror"));
-    co_await SleepFor(100ms);
-  }
-  HIVEFS_CO_TRY(co_await SetSnapshotHold(mirror, base->id, /*is_held=*/true));
-  co_return base->id;
-}
-
-// Keeps the snapshot `newest`, and `keep_count` - 1 of the earlier copies without a hold.
-Task<Status> RemoveEarlierCopies(ShardRouter& pool, std::string prefix, std::string newest,
-                                 size_t keep_count) {
-  const auto snapshots = HIVEFS_CO_TRY(co_await ListMirrorSnapshots(pool, prefix));
-  const auto end = std::ranges::find(snapshots, newest, &SnapshotInfo::name);
-  if (end == snapshots.end()) co_return Status();  // A later run has replaced it.
-  for (auto snapshot = snapshots.begin(); snapshot != end; ++snapshot) {
-    if (std::cmp_less(end - snapshot, keep_count) && snapshot->name != prefix + "0") {
-      HIVEFS_CO_TRY(co_await SetSnapshotHold(pool, snapshot->id, /*is_held=*/false));
-    } else {
-      HIVEFS_CO_TRY(co_await RemoveHeldSnapshot(pool, snapshot->id));
-    }
-  }
-  co_return Status();
+Task<Result<MirrorStatus>> GetMirrorStatus(ShardRouter& mirror) {
+  MirrorState state = HIVEFS_CO_TRY(co_await GetMirrorState(mirror));
+  LastCopy last_copy = HIVEFS_CO_TRY(co_await FindPromotableCopy(mirror, state));
+  co_return MirrorStatus{std::move(state), std::move(last_copy)};
 }
 
 Status CheckMirrorSource(const MirrorState& state, ShardRouter& source) {
@@ -100,133 +50,37 @@ Status CheckMirrorSource(const MirrorState& state, ShardRouter& source) {
                    state.source_pool, source.GetShardMap()->pool);
 }
 
-// Returns the state of the pool, which it makes a mirror if it is none.
-Task<Result<MirrorState>> BeginMirrorRun(MirrorWriter& writer, ShardRouter& mirror,
-                                         ShardRouter& source) {
-  if (mirror.GetShardMap()->pool == source.GetShardMap()->pool)
-    co_return MakeError(ErrorCode::kInvalidArgument, "--config and --source are the same pool");
-  HIVEFS_CO_TRY((co_await RequireSnapshotLevels(source)).WithContext("the source"));
-  HIVEFS_CO_TRY((co_await RequireSnapshotLevels(mirror)).WithContext("the mirror"));
-  // A wrong --source must not fence a running copy.
-  if (const auto known = co_await GetMirrorState(mirror); known.ok())
-    HIVEFS_CO_TRY(CheckMirrorSource(*known, source));
-  std::optional<MirrorState> state = HIVEFS_CO_TRY(co_await writer.Begin());
-  const MirrorState initial{source.GetShardMap()->pool,
-                            {GetMirrorPrefix(mirror.GetShardMap()->pool) + "0"}};
-  // The root's shard refuses first if the pool is in use.
-  if (!state) HIVEFS_CO_TRY(co_await writer.SetState(state.emplace(initial)));
-  HIVEFS_CO_TRY(CheckMirrorSource(*state, source));
-  if (state->base.source_number == kEmptyTree && !state->target)
-    HIVEFS_CO_TRY(co_await writer.SetShardStates(initial));
-  co_return *std::move(state);
-}
-
-Task<Status> DiscardPartialCopy(MirrorWriter& writer, MirrorState& state, SnapshotId base) {
-  if (!state.target) co_return Status();
-  HIVEFS_CO_TRY(co_await writer.RevertTree(base.number));
-  state.target.reset();
-  co_return co_await writer.SetState(state);
-}
-
-// Finishes an interrupted copy, or else copies a new snapshot of `source`.
-Task<Result<MirrorRunResult>> CopySnapshot(Environment& environment, ShardRouter& mirror,
-                                           ShardRouter& source, size_t keep_count,
-                                           StepCallback report_step) {
-  report_step("preparing the mirror");
-  MirrorWriter writer(environment, mirror);
-  MirrorState state = HIVEFS_CO_TRY(co_await BeginMirrorRun(writer, mirror, source));
-  const SnapshotId base = HIVEFS_CO_TRY(co_await RequireBaseSnapshot(mirror, state));
-  const std::string prefix = GetMirrorPrefix(mirror.GetShardMap()->pool);
-
-  std::optional<SnapshotInfo> target;
-  if (state.target) target = HIVEFS_CO_TRY(co_await FindSourceSnapshot(source, *state.target));
-  const bool is_resumed = target.has_value();
-  if (!is_resumed) {
-    HIVEFS_CO_TRY(co_await DiscardPartialCopy(writer, state, base));
-    report_step("taking a snapshot of the source");
-    const auto created =
-        co_await CreateMirrorSnapshot(source, fmt::format("{}{}", prefix, writer.epoch()));
-    HIVEFS_CO_TRY(created.status().WithContext("the source"));
-    target = *created;
-    state.target = {target->name, target->id.number, target->create_time};
-    HIVEFS_CO_TRY(co_await writer.SetState(state));
-  }
-  HIVEFS_CO_TRY(co_await SetSnapshotHold(source, target->id, /*is_held=*/true));
-
-  // The rows of a project that only one of two snapshots omits differ without a change.
-  const auto source_base = HIVEFS_CO_TRY(co_await FindSourceSnapshot(source, state.base));
-  const bool is_incremental =
-      source_base && source_base->omitted_projects == target->omitted_projects;
-  TaskScope scope;
-  scope.Spawn([&]() -> Task<> {
-    for (const MirrorProgress& progress = writer.progress();; co_await SleepFor(1s)) {
-      report_step(fmt::format("copying: {} names and {}", progress.link_count,
-                              FormatSize(progress.copied_bytes)));
-    }
-  });
-  const Status status =
-      co_await writer.CopyTree(base.number, is_incremental ? source_base->id.number : kEmptyTree,
-                               {source, target->id.number});
-  scope.CancelAll();
-  if (status.code() == ErrorCode::kCorruption) {
-    // Each later run would resume this snapshot and fail, also after the damaged file's removal.
-    HIVEFS_CO_TRY(co_await RemoveHeldSnapshot(source, target->id));
-    co_return status.WithContext(
-        "the source is damaged; remove or rewrite the files that its `hivefs fsck --deep` names");
-  }
-  HIVEFS_CO_TRY(status);
-
-  report_step("taking a snapshot of the mirror");
-  state.base = *std::exchange(state.target, std::nullopt);
-  HIVEFS_CO_TRY(co_await writer.SetState(state));
-  HIVEFS_CO_TRY(co_await RequireBaseSnapshot(mirror, state));
-  HIVEFS_CO_TRY(co_await RemoveEarlierCopies(mirror, prefix, state.base.name, keep_count));
-  HIVEFS_CO_TRY(co_await RemoveEarlierCopies(source, prefix, state.base.name, 1));
-  co_return MirrorRunResult{state.base, ListLackingHostNames(*target), writer.progress(),
-                            is_resumed, target->omitted_projects.size()};
-}
-
-}  // namespace
-
-Task<Result<MirrorState>> GetMirrorState(ShardRouter& mirror) {
-  const ShardId shard = mirror.GetShardMap()->GetMetadataShard(kRootInode).id;
-  auto reply = HIVEFS_CO_TRY(co_await CallForMirror(mirror, shard, GetMirrorStateRequest{}));
-  if (reply.state) co_return *std::move(reply.state);
-  co_return MakeError(ErrorCode::kFailedPrecondition,
-                      "the pool of --config is not a mirror, or has been promoted");
-}
-
-Task<Result<MirrorRunResult>> RunMirror(Environment& environment, ShardRouter& mirror,
-                                        ShardRouter& source, size_t keep_count,
-                                        StepCallback report_step) {
-  MirrorProgress total;
-  // A resumed snapshot lacks the writes between its creation and this call.
-  for (bool has_resumed = false;; has_resumed = true) {
-    MirrorRunResult result =
-        HIVEFS_CO_TRY(co_await CopySnapshot(environment, mirror, source, keep_count, report_step));
-    total.link_count += result.progress.link_count;
-    total.copied_bytes += result.progress.copied_bytes;
-    if (result.is_resumed) continue;
-    result.is_resumed = has_resumed;
-    result.progress = total;
-    co_return result;
-  }
-}
-
-Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& source) {
+Task<Result<MirrorVerification>> VerifyMirror(Environment& environment, ShardRouter& mirror,
+                                              ShardRouter& source) {
   const MirrorState state = HIVEFS_CO_TRY(co_await GetMirrorState(mirror));
   HIVEFS_CO_TRY(CheckMirrorSource(state, source));
-  const auto original = HIVEFS_CO_TRY(co_await FindSourceSnapshot(source, state.base));
-  const auto copy = HIVEFS_CO_TRY(co_await FindMirrorSnapshot(mirror, state.base.name));
+  const PoolId pool = mirror.GetShardMap()->pool;
+  const auto original =
+      HIVEFS_CO_TRY(co_await MirrorSnapshots::List(source, pool)).FindOriginal(state.base);
+  const auto copy =
+      HIVEFS_CO_TRY(co_await MirrorSnapshots::List(mirror, pool)).FindByName(state.base.name);
   if (!original || !copy) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "the pools have no common snapshot; run `hivefs mirror run`");
+    co_return MakeError(
+        ErrorCode::kFailedPrecondition,
+        "the pools have no common snapshot that is intact; run `hivefs mirror run`");
   }
   const PoolTree expected{source, original->id.number};
   const PoolTree actual{mirror, copy->id.number};
-  TreeDifference difference(expected, actual, {mirror, kEmptyTree});
-  difference.AddInode(kRootInode);
   MirrorVerification result{state.base};
+  ChunkUploader uploader(environment, mirror);
+  const auto check_imports = [&](InodeImports imports) -> Task<Status> {
+    for (const ImportedInode& inode : imports.inodes) result.differing_inodes.insert(inode.id);
+    std::vector<ChunkDescriptor> chunks;
+    std::ranges::transform(imports.chunks, std::back_inserter(chunks), &FileChunk::descriptor);
+    const std::vector<OfferAnswer> answers = HIVEFS_CO_TRY(
+        co_await uploader.OfferChunks(std::move(chunks), GetTime() + kMirrorCallTimeout));
+    for (size_t index = 0; index < answers.size(); ++index) {
+      if (answers[index] != OfferAnswer::kStored)
+        result.inodes_with_missing_chunks.insert(imports.chunks[index].inode);
+    }
+    co_return Status();
+  };
+  LinkCounter counter({expected, actual, check_imports, /*lists_equal_chunks=*/true});
   // No link is listed twice, so equal sets cancel out.
   std::array<uint64_t, 4> checksum{};
   const auto add_links = [&](bool is_source, ChangedRows rows) -> Task<Status> {
@@ -234,47 +88,41 @@ Task<Result<MirrorVerification>> VerifyMirror(ShardRouter& mirror, ShardRouter& 
       const auto words = std::bit_cast<decltype(checksum)>(ComputeChunkHash(EncodeToString(link)));
       std::ranges::transform(checksum, words, checksum.begin(), std::bit_xor());
     }
-    if (is_source) {
-      result.link_count += rows.added_links.size();
-      difference.AddChanges(rows);
-    }
-    co_return Status();
+    if (!is_source) co_return Status();
+    result.link_count += rows.added_links.size();
+    co_return co_await counter.AddLinks(std::move(rows.added_links));
   };
   HIVEFS_CO_TRY(co_await expected.VisitChanges(kEmptyTree, std::bind_front(add_links, true)));
   HIVEFS_CO_TRY(co_await actual.VisitChanges(kEmptyTree, std::bind_front(add_links, false)));
   result.have_equal_links = checksum == decltype(checksum){};
-  HIVEFS_CO_TRY(
-      co_await difference.VisitImports([&](std::vector<ImportedInode> inodes) -> Task<Status> {
-        for (const ImportedInode& inode : inodes) result.differing_inodes.insert(inode.id);
-        co_return Status();
-      }));
+  HIVEFS_CO_TRY(co_await counter.Finish([&](InodeId id) { result.differing_inodes.erase(id); }));
   co_return result;
 }
 
-Task<Result<MirroredSnapshot>> PromoteMirror(Environment& environment, ShardRouter& mirror,
-                                             bool allows_empty) {
-  if (HIVEFS_CO_TRY(co_await GetMirrorState(mirror)).base.source_number == kEmptyTree &&
-      !allows_empty) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "no copy has completed, so the promoted pool would be empty; finish "
-                        "`hivefs mirror run`, or pass --allow-empty");
-  }
-  MirrorWriter writer(environment, mirror);
+// It takes no snapshot, which a full pool would refuse.
+Task<Result<LastCopy>> PromoteMirror(Environment& environment, ShardRouter& mirror,
+                                     bool allows_empty) {
+  // A refused promotion must not fence a running copy.
+  HIVEFS_CO_TRY(CheckPromotion(HIVEFS_CO_TRY(co_await GetMirrorStatus(mirror)), allows_empty));
+  MirrorProgress progress;
+  MirrorWriter writer(environment, mirror, progress);
   HIVEFS_CO_TRY(co_await writer.Begin());
-  MirrorState state = HIVEFS_CO_TRY(co_await GetMirrorState(mirror));
-  // Without a partial copy it needs no new snapshot, which a full pool would refuse.
-  if (state.target) {
-    const SnapshotId base = HIVEFS_CO_TRY(co_await RequireBaseSnapshot(mirror, state));
-    HIVEFS_CO_TRY(co_await DiscardPartialCopy(writer, state, base));
+  const MirrorStatus status = HIVEFS_CO_TRY(co_await GetMirrorStatus(mirror));
+  HIVEFS_CO_TRY(CheckPromotion(status, allows_empty));
+  const auto& [state, last_copy] = status;
+  if (last_copy.snapshot && !state.is_promoting) {
+    if (last_copy.copy.name != state.base.name)
+      HIVEFS_CO_TRY(co_await writer.SetState({state.source_pool, last_copy.copy, state.base}));
+    // After a loss on the root's shard, the other shards can have a partial copy without a target.
+    const uint64_t digest = ComputeLossDigest(co_await CollectNodeReports(mirror));
+    const bool may_have_lost_entries =
+        digest != kNoLossDigest && digest != last_copy.snapshot->request_id;
+    HIVEFS_CO_TRY(co_await writer.RevertTree(last_copy.snapshot->id.number, may_have_lost_entries));
   }
-  state.is_promoting = true;
-  HIVEFS_CO_TRY(co_await writer.SetState(state));
-  for (const SnapshotInfo& snapshot : HIVEFS_CO_TRY(
-           co_await ListMirrorSnapshots(mirror, GetMirrorPrefix(mirror.GetShardMap()->pool)))) {
-    HIVEFS_CO_TRY(co_await SetSnapshotHold(mirror, snapshot.id, /*is_held=*/false));
-  }
+  HIVEFS_CO_TRY(co_await writer.SetState(
+      {.source_pool = state.source_pool, .base = last_copy.copy, .is_promoting = true}));
   HIVEFS_CO_TRY(co_await writer.SetShardStates(std::nullopt));
-  co_return state.base;
+  co_return last_copy;
 }
 
 }  // namespace hivefs

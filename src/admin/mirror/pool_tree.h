@@ -25,6 +25,11 @@ struct PoolTree {
 
   // Visits the differences from the pool's tree `earlier` to this one, concurrently for all shards.
   Task<Status> VisitChanges(SnapshotNumber earlier, RowVisitor visitor) const;
+  // Visits the ids of all inodes of the live tree. A leader of release 0.4.0 lists none.
+  Task<Status> VisitLiveInodes(RowVisitor visitor) const;
+  // Moves the links that this tree has from `links` to the result. A snapshot has no entry of a
+  // directory that it lacks.
+  Task<Result<std::vector<SnapshotLink>>> TakePresentLinks(std::vector<SnapshotLink>& links) const;
   // Returns a value for each of `ids`, with id 0 if the inode is absent.
   Task<Result<std::vector<Inode>>> ReadInodes(std::vector<InodeId> ids) const;
   // `inode` is a result of ReadInodes.

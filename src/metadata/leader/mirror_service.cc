@@ -36,8 +36,13 @@ Task<Result<ChangedRows>> MirrorService::Handle(ListChangedRowsRequest request) 
   HIVEFS_CO_TRY(CheckTree(request.earlier));
   HIVEFS_CO_TRY(CheckTree(request.later));
   SnapshotComparison comparison(context_.replica.GetStore(), context_.tables.versions());
-  if (request.earlier == kEmptyTree && request.later != kLiveTree)
-    co_return comparison.ListAllLinks({kRootProject, request.later}, request.cursor);
+  if (request.lists_all_inodes) co_return comparison.ListLiveInodes(request.cursor);
+  if (request.earlier == kEmptyTree && request.later != kLiveTree) {
+    // A mirror imports the entries of a directory that has no path in the source's snapshot, but
+    // not that directory. A full comparison must remove them too.
+    co_return comparison.ListAllLinks({kRootProject, request.later}, request.cursor,
+                                      /*includes_dangling=*/context_.tables.mirror().has_value());
+  }
   co_return comparison.ListChangedRows(
       {{kRootProject, request.earlier}, request.later, std::move(request.cursor)});
 }

@@ -119,7 +119,8 @@ ChangedRows SnapshotComparison::ListChangedRows(const ListSnapshotChangesRequest
   return rows;
 }
 
-ChangedRows SnapshotComparison::ListAllLinks(SnapshotId snapshot, std::string_view cursor) {
+ChangedRows SnapshotComparison::ListAllLinks(SnapshotId snapshot, std::string_view cursor,
+                                             bool includes_dangling) {
   const std::string begin = MakeKey(kEntryTag), end = GetPrefixEnd(begin);
   if (cursor >= end) return {};
   SnapshotRange range = versions_.ReadRange(
@@ -130,9 +131,25 @@ ChangedRows SnapshotComparison::ListAllLinks(SnapshotId snapshot, std::string_vi
   for (const auto& [key, value] : range.rows) {
     SnapshotLink link = *DecodeSnapshotLink(key, value);
     if (std::exchange(directory, link.directory) != link.directory)
-      has_directory = versions_.FindInode(snapshot, directory).has_value();
+      has_directory = includes_dangling || versions_.FindInode(snapshot, directory).has_value();
     if (has_directory) rows.added_links.push_back(std::move(link));
   }
+  return rows;
+}
+
+ChangedRows SnapshotComparison::ListLiveInodes(std::string_view cursor) {
+  const std::string begin = MakeKey(kInodeTag), end = GetPrefixEnd(begin);
+  ChangedRows rows;
+  if (cursor >= end) return rows;
+  store_.Scan(std::max<std::string_view>(begin, cursor), end,
+              [&](std::string_view key, std::string_view /*value*/) {
+                if (rows.inodes.size() == kComparedRowCount) {
+                  rows.next_cursor = key;
+                  return false;
+                }
+                rows.inodes.push_back({ParseKeyPart<uint64_t>(key, kFirstPartOffset)});
+                return true;
+              });
   return rows;
 }
 

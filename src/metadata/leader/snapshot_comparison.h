@@ -18,8 +18,10 @@ class SnapshotComparison {
   ListSnapshotChangesReply ListChanges(const ListSnapshotChangesRequest& request);
   // With a `later_number` above all snapshots, it compares with the live rows.
   ChangedRows ListChangedRows(const ListSnapshotChangesRequest& request);
-  // Lists the entries of `snapshot` from `cursor` on, as added links.
-  ChangedRows ListAllLinks(SnapshotId snapshot, std::string_view cursor);
+  // Lists the entries of `snapshot` from `cursor` on, as added links. With `includes_dangling` it
+  // also lists entries whose directory `snapshot` lacks.
+  ChangedRows ListAllLinks(SnapshotId snapshot, std::string_view cursor, bool includes_dangling);
+  ChangedRows ListLiveInodes(std::string_view cursor);
   bool HasLink(SnapshotNumber number, const SnapshotLink& link);
 
  private:

@@ -137,7 +137,8 @@ TEST_P(MirrorPoolTest, PromotedPoolHasTheFilesOfItsLastCompleteCopy) {
     }
     if (round == 5 || !random_.GenerateBool(0.3)) continue;
     MeasureRun();
-    const auto result = TakeValue(Await(VerifyMirror(mirror_.router(), source_.router())));
+    const auto result =
+        TakeValue(Await(VerifyMirror(environment_, mirror_.router(), source_.router())));
     EXPECT_TRUE(result.have_equal_links);
     EXPECT_THAT(result.differing_inodes, testing::IsEmpty());
   }
@@ -193,10 +194,22 @@ TEST_P(MirrorRuleTest, VerificationFindsAChangedEntryAndAChangedFile) {
   const SnapshotId copy =
       Await(router.Call(kControlShard, ListSnapshotsRequest{}))->snapshots.back().id;
   ASSERT_OK(Await(router.Call(kControlShard, HoldSnapshotRequest{copy, false})));
+  EXPECT_EQ(Await(router.Call(kControlShard, RemoveSnapshotRequest{copy})).status().code(),
+            ErrorCode::kFailedPrecondition);
+  // The last copy can be removed only once a newer one exists.
+  const MirrorState state = TakeValue(Await(GetMirrorState(router)));
+  MirrorState renamed = state;
+  renamed.base.name += "0";
+  const ShardId root_shard = router.GetShardMap()->GetMetadataShard(kRootInode).id;
+  ASSERT_OK(Await(router.Call(root_shard, BeginImportRequest{epoch + 2, 1})));
+  ASSERT_OK(Await(router.Call(root_shard, SetMirrorStateRequest{epoch + 2, 1, renamed})));
+  ASSERT_OK(Await(RequestSnapshot(router, renamed.base.name)));
   ASSERT_OK(Await(router.Call(kControlShard, RemoveSnapshotRequest{copy})));
+  ASSERT_OK(Await(router.Call(root_shard, SetMirrorStateRequest{epoch + 2, 2, state})));
   ASSERT_OK(Await(RequestSnapshot(router, run.snapshot.name)));
 
-  const MirrorVerification result = TakeValue(Await(VerifyMirror(router, source_.router())));
+  const MirrorVerification result =
+      TakeValue(Await(VerifyMirror(environment_, router, source_.router())));
   EXPECT_FALSE(result.have_equal_links);
   EXPECT_THAT(result.differing_inodes, testing::ElementsAre(file.id));
 }
