@@ -98,6 +98,15 @@ TEST_F(JournalMirrorTest, LossOfBothCopiesIsDamageAfterTwoSyncDelaysUnderLoad) {
   EXPECT_FALSE(OpenJournal().damage.empty());
 }
 
+TEST_F(JournalMirrorTest, LossOfBothCopiesJustAfterASyncIsExpectedToPassForATornTail) {
+  CutPower();
+  DamageGroup(2);
+  DamageMirror();
+  const JournalRecovery recovery = OpenJournal();
+  EXPECT_EQ(FormatRecoveredInodes(recovery), "1 2");
+  EXPECT_TRUE(recovery.damage.empty());
+}
+
 TEST_F(JournalMirrorTest, UnreadableCopyIsNeededOnlyIfTheOtherIsInvalid) {
   CutPower();
   const SimulatedDiskImage snapshot = disk_.TakeSnapshot();
