@@ -299,6 +299,8 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [1503](decisions/1503-export-of-an-interrupted-call.md) The audit rejected the export of an interrupted call (no bug)
 - [2063](decisions/2063-past-test-runs.md) Test runs up to release 0.4.0
 - [2080](decisions/2080-what-0.4.1-kept.md) What 0.4.1 kept of the work after 0.4.0
+- [2083](decisions/2083-expected-failures.md) 2083: An expected failure covers one statement
+- [2105](decisions/2105-confirm-disk-gives-up-only-dead-nodes.md) `confirm-disk` gives up only nodes that are down
 
 ### Operation
 
@@ -685,3 +687,17 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2001](bugs/2001-paths-that-selected-another-tree.md) A command's path selected another tree
 - [2062](bugs/2062-upload-without-credits-starved.md) An upload without credits was starved
 - [2064](bugs/2064-surplus-copy-after-a-substitution.md) A member that returned to its position kept a surplus copy
+
+### Bugs of release 0.4.0
+
+- [2081](bugs/2081-divided-tail-after-a-power-cut.md) Equal files kept different last chunks after a power cut
+- [2082](bugs/2082-loss-of-an-inode-without-a-path.md) The audit found no cause for a reported loss (no bug)
+- [2084](bugs/2084-rack-tolerance-by-votes.md) Rack tolerance was judged by votes, not by bytes
+- [2085](bugs/2085-job-before-the-mount-unit.md) A job that was ordered after the mount unit wrote to the local disk
+- [2086](bugs/2086-refusals-that-lasted.md) Two refusals of a credential lasted for good
+- [2087](bugs/2087-requests-beside-races-and-outages.md) Four requests went wrong beside a race or an outage
+- [2100](bugs/2100-gc-wait-raced-with-replica-removal.md) `gc --wait` raced with the removal or split of a replica
+- [2101](bugs/2101-repeated-confirm-disk-erased-a-running-replica.md) A repeated `confirm-disk` erased the replicas of a running node
+- [2102](bugs/2102-confirm-disk-erased-a-replica-that-missed-a-split.md) One `confirm-disk` erased the replica of a node that had missed a split
+- [2103](bugs/2103-repeated-confirm-disk-prevented-the-election.md) A repeated `confirm-disk` prevented the election
+- [2104](bugs/2104-fsck-named-files-whose-chunks-were-in-containers.md) `fsck` named files whose chunks two nodes still had
