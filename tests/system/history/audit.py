@@ -72,6 +72,7 @@ class Audit:
         self.random = random.Random(seed)
         self.workers = Workers(cluster, record_directory, seed)
         self._record_directory = record_directory
+        self._discard_counts = {}
         self.recorder = Recorder(record_directory, self.workers.hosts[0])
         # The injector's draws depend on the nodes' files, so it must not share the generator.
         self.faults = FaultInjector(cluster, self.recorder, self.workers, random.Random(seed))
@@ -88,6 +89,10 @@ class Audit:
         return time.monotonic() - self._start_time
 
     def drain_host(self, host, acknowledges_loss=False):
+        """Discarded stores count as a loss. Their msync has failed, and the checks judge that."""
+        discard_count = self.cluster.read_log(host).count("stores to a mapping of inode")
+        acknowledges_loss |= discard_count > self._discard_counts.get(host, 0)
+        self._discard_counts[host] = discard_count
         return record_drain(self.recorder, self.workers.mounts[host], host, acknowledges_loss)
 
     @contextlib.contextmanager

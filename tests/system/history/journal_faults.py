@@ -49,7 +49,8 @@ class JournalFaults:
                 self._forget_journals(host, "offline")
                 # A running mount can drop changes that it has not journaled, and so cannot export.
                 log = self._cluster.read_log(host)[log_offset:]
-                self._record_salvage(host, has_dropped_changes="lost uncommitted changes" in log)
+                causes = ("lost uncommitted changes", "stores to a mapping of inode")
+                self._record_salvage(host, has_dropped_changes=any(each in log for each in causes))
 
     def _fail_journal_disk(self, host):
         option = self._random.choice(["write_error", "sync_error"])
