@@ -301,6 +301,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2080](decisions/2080-what-0.4.1-kept.md) What 0.4.1 kept of the work after 0.4.0
 - [2083](decisions/2083-expected-failures.md) 2083: An expected failure covers one statement
 - [2105](decisions/2105-confirm-disk-gives-up-only-dead-nodes.md) `confirm-disk` gives up only nodes that are down
+- [2140](decisions/2140-mirror-state-in-existing-fields.md) The mirror's new state is derived, or kept in fields that 0.4.0 has
 
 ### Operation
 
@@ -701,3 +702,19 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2102](bugs/2102-confirm-disk-erased-a-replica-that-missed-a-split.md) One `confirm-disk` erased the replica of a node that had missed a split
 - [2103](bugs/2103-repeated-confirm-disk-prevented-the-election.md) A repeated `confirm-disk` prevented the election
 - [2104](bugs/2104-fsck-named-files-whose-chunks-were-in-containers.md) `fsck` named files whose chunks two nodes still had
+- [2060](bugs/2060-mirror-holds-and-unreachable-projects.md) A mirror removed a held snapshot, and kept a removed file
+- [2141](bugs/2141-mirror-loses-directories-after-a-repair.md) After a repair of the source, a successful run deleted directories from the mirror
+- [2142](bugs/2142-mirror-never-resends-lost-chunks.md) Chunks that a mirror had lost were never sent again
+- [2143](bugs/2143-mirror-trusts-its-base-after-a-loss.md) After a shard of a mirror lost entries, runs succeeded with files missing
+- [2144](bugs/2144-full-mirror-remedy-destroys-the-last-copy.md) A full mirror stayed stuck, and the advised remedy destroyed its last copy
+- [2145](bugs/2145-damaged-chunk-blocks-promotion.md) One damaged chunk blocked `mirror promote` permanently
+- [2146](bugs/2146-mirror-stuck-on-a-lost-source-chunk.md) After the source lost a chunk, every run failed, also once its file was removed
+- [2147](bugs/2147-mirror-fails-on-a-slow-link.md) A run failed on a working link of 1 MiB/s
+- [2180](bugs/2180-refused-writebacks-were-dropped-in-silence.md) Stores to a mapping were dropped in silence at a quota and in a full pool
+- [2181](bugs/2181-snapshot-mounts-never-learned-a-new-map.md) A snapshot mount trusted revoked nodes, and hung after its nodes were replaced
+- [2182](bugs/2182-snapshot-invented-the-permissions-of-a-project.md) A restore opened a scratch or nested project to all users
+- [2183](bugs/2183-snapshot-mount-of-a-nested-project-was-empty.md) A snapshot mount of a nested project was empty
+- [2184](bugs/2184-fsck-named-intact-snapshots.md) `fsck` named intact snapshots as damaged
+- [2185](bugs/2185-snapshots-of-a-moved-project-gave-estale.md) `.snapshots` of a moved project gave `ESTALE`
+- [2186](bugs/2186-snapshot-could-not-cover-an-earlier-mount.md) The documented update of a snapshot mount was refused
+- [2187](bugs/2187-schedule-read-months-as-minutes.md) `--keep 1M:12` kept twelve minutes
