@@ -7,6 +7,7 @@
 // The inodes of these replies have no owner and no unfinished append.
 
 #include "protocol/metadata.h"
+#include "protocol/shard_map.h"
 #include "protocol/snapshot_id.h"
 
 namespace hivefs {
