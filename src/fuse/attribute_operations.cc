@@ -148,6 +148,9 @@ Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capac
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
   if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   const Result<std::string> value = co_await request.filesystem().GetXattr(request.inode(), name);
+  if (name == kCapabilityName) {
+    co_await request.context().files.reader_guard().PrepareWriteCall(request.GetCall());
+  }
   if (IsAclName(name)) request.context().names.permissions.RecordAclReply(request.node());
   HIVEFS_CO_TRY(value.status());
   co_return ReplyXattrBytes(request, *value, capacity);

@@ -39,8 +39,8 @@ bool KernelFile::MayBeTruncatingPages() const {
 }
 
 // The kernel itself drops all pages to map a direct handle.
-bool KernelFile::MayLackCachedWrite() const {
-  return pages_.WasRead() && (pages_.WasDropped() || HasHandle([](const Handle& handle) {
+bool KernelFile::MayLackCachedWrite(FileRange range) const {
+  return pages_.WasRead() && (pages_.WasDropped(range) || HasHandle([](const Handle& handle) {
                                 return handle.is_direct && handle.is_readable;
                               }));
 }

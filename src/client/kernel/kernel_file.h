@@ -148,7 +148,7 @@ class KernelFile {
   void RecordFailedWriteReply();
   // A cached write copies into the pages before it sends its request. If they are dropped and read
   // again before the host applies that request, they lack its bytes.
-  bool MayLackCachedWrite() const;
+  bool MayLackCachedWrite(FileRange range = kWholeFile) const;
   // Precedes a reply whose `size` the kernel applies unconditionally.
   void RecordAssignment(uint64_t size);
   // `thread_id` receives the last reply that sets a size. It is 0 if unknown, or if its call is

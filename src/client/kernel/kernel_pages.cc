@@ -23,7 +23,7 @@ void KernelPages::MarkOutdated(FileRange range) {
 }
 
 FileRange KernelPages::TakeOutdatedRange() {
-  if (outdated_ == kWholeFile && reads_.empty()) may_exist_ = false;
+  if (outdated_ == kWholeFile && reads_.empty()) may_exist_ = may_have_empty_page_ = false;
   return std::exchange(outdated_, {});
 }
 
@@ -38,6 +38,7 @@ void KernelPages::EndRead(FileRange range, uint64_t data_end) {
   reads_.erase(found);
   RecordRefill(range);
   if (range.Overlaps(partly_written_page_)) partly_written_page_ = {};
+  may_have_empty_page_ |= data_end + kKernelPageSize <= range.end;
   if (data_end < range.end && data_end % kKernelPageSize != 0) {
     padded_page_ = GetPageRange(data_end);
   }
@@ -68,14 +69,32 @@ std::optional<FileRange> KernelPages::BeginPaddingRemoval(FileRange range) {
   return page;
 }
 
-void KernelPages::BeginDrop() {
-  ++drop_count_;
-  was_dropped_ = true;
+void KernelPages::BeginDrop(FileRange range) {
+  drops_.push_back(range);
+  dropped_range_.Include(range);
 }
 
-void KernelPages::EndDrop() {
-  HIVEFS_CHECK(drop_count_ > 0, "EndDrop has no matching BeginDrop");
-  --drop_count_;
+void KernelPages::EndDrop(FileRange range) {
+  const auto found = std::ranges::find(drops_, range);
+  HIVEFS_CHECK(found != drops_.end(), "EndDrop has no matching BeginDrop");
+  drops_.erase(found);
+}
+
+void KernelPages::RecordRefill(FileRange range) {
+  missed_writes_ = ExcludeRange(missed_writes_, range);
+  if (range.begin <= counted_page_.begin && counted_page_.end <= range.end) ++fill_count_;
+}
+
+void KernelPages::BeginFillCount(FileRange page) {
+  counted_page_ = page;
+  fill_count_ = 1;
+}
+
+void KernelPages::RestartFillCount(FileRange page, bool was_beyond_size) {
+  const bool is_invalid = (page == counted_page_ && fill_count_ == 0) ||
+                          (was_beyond_size && MayBeLockedByWrite() && !may_have_empty_page_);
+  counted_page_ = page;
+  fill_count_ = is_invalid ? 0 : 1;
 }
 
 std::vector<FileRange> KernelPages::ExcludeMissedWrites(FileRange range) const {
@@ -91,7 +110,8 @@ void KernelPages::BeginCachedWrite(FileRange range) {
 }
 
 void KernelPages::ResetWriteRace() {
-  was_dropped_ = drop_count_ > 0;
+  dropped_range_ = {};
+  for (const FileRange drop : drops_) dropped_range_.Include(drop);
   was_read_ = !reads_.empty();
 }
 

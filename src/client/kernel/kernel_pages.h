@@ -30,6 +30,10 @@ constexpr FileRange GetPageRange(uint64_t offset) {
   return {begin, begin + kKernelPageSize};
 }
 
+constexpr FileRange GetCoveredPages(FileRange range) {
+  return {GetPageRange(range.begin).begin, GetPageRange(range.end - 1).end};
+}
+
 // The rest of the page in which a file of `size` bytes ends.
 constexpr FileRange GetPaddingRange(uint64_t size) {
   return {size, size % kKernelPageSize == 0 ? size : GetPageRange(size).end};
@@ -44,7 +48,7 @@ class KernelPages {
   KernelPages(bool may_exist, bool are_outdated)
       : may_exist_(may_exist), outdated_(are_outdated ? kWholeFile : FileRange{}) {}
 
-  bool MayExist() const { return may_exist_ || drop_count_ > 0; }
+  bool MayExist() const { return may_exist_ || !drops_.empty(); }
   bool HasOutdatedRange() const { return !outdated_.IsEmpty(); }
   void MarkOutdated(FileRange range);
   // The caller drops the result.
@@ -55,6 +59,7 @@ class KernelPages {
   // `data_end` is the end of the reply's bytes, or `range.end` after an error.
   void EndRead(FileRange range, uint64_t data_end);
   bool IsBeingRead(FileRange range) const;
+  size_t GetReadCount() const { return reads_.size(); }
   std::vector<FileRange> ExcludeReads(std::vector<FileRange> ranges) const;
 
   // The last page of a file of `size` bytes may remain from the reads of closed handles.
@@ -68,9 +73,9 @@ class KernelPages {
   const std::optional<FileRange>& padded_page() const { return padded_page_; }
 
   // These enclose anything that removes pages although a write call may be using them.
-  void BeginDrop();
-  void EndDrop();
-  bool WasDropped() const { return was_dropped_; }
+  void BeginDrop(FileRange range = kWholeFile);
+  void EndDrop(FileRange range = kWholeFile);
+  bool WasDropped(FileRange range) const { return dropped_range_.Overlaps(range); }
   bool WasRead() const { return was_read_; }
   // No cached write is in progress, or the host has just applied the only one.
   void ResetWriteRace();
@@ -93,20 +98,34 @@ class KernelPages {
   // them, so a writeback must omit `range` until a READ or a cached write has refilled it. Both
   // wait for the earlier writebacks of their pages.
   void RecordMissedWrite(FileRange range) { missed_writes_.push_back(range); }
-  void RecordRefill(FileRange range) { missed_writes_ = ExcludeRange(missed_writes_, range); }
+  void RecordRefill(FileRange range);
   std::vector<FileRange> ExcludeMissedWrites(FileRange range) const;
+
+  // These enclose a removal after which `page` is absent, not up to date, or newly read.
+  void BeginFillCount(FileRange page);
+  void EndFillCount() { --fill_count_; }
+  // Precedes the reply to a cached write that ends in `page`. With `was_beyond_size`, only a READ
+  // without bytes can have filled that page before.
+  void RestartFillCount(FileRange page, bool was_beyond_size);
+  // False if at most one copy of `page` has been up to date since that reply.
+  bool MayHaveBeenFilledTwice(FileRange page) const {
+    return page != counted_page_ || fill_count_ > 1;
+  }
 
  private:
   bool may_exist_;
+  bool may_have_empty_page_ = may_exist_;  // From a READ beyond the end of the file.
   FileRange outdated_;
   std::vector<FileRange> reads_;
   std::optional<FileRange> padded_page_;
   std::vector<FileRange> missed_writes_;
   FileRange partly_written_page_;
-  uint32_t drop_count_ = 0;
+  FileRange counted_page_;
+  uint64_t fill_count_ = 0;
+  std::vector<FileRange> drops_;
   bool is_written_page_invalid_ = false;
   bool is_removing_padding_ = false;
-  bool was_dropped_ = false;  // Both since ResetWriteRace.
+  FileRange dropped_range_;  // Both since ResetWriteRace.
   bool was_read_ = false;
 };
 

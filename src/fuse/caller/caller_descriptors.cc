@@ -134,4 +134,10 @@ bool IsDescriptorOf(pid_t thread_id, int descriptor, InodeId inode) {
   return ParseField(ReadDescriptorInfo(thread_id, descriptor), "ino") == inode.value;
 }
 
+bool IsDescriptorOfOtherFile(pid_t thread_id, int descriptor, InodeId inode) {
+  const std::optional<uint64_t> number =
+      ParseField(ReadDescriptorInfo(thread_id, descriptor), "ino");
+  return number && *number != inode.value;
+}
+
 }  // namespace hivefs

@@ -42,5 +42,7 @@ struct DescriptorState {
 std::optional<DescriptorState> ReadDescriptorState(pid_t thread_id, int descriptor, InodeId inode);
 FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode);
 bool IsDescriptorOf(pid_t thread_id, int descriptor, InodeId inode);
+// False also if `descriptor` is closed.
+bool IsDescriptorOfOtherFile(pid_t thread_id, int descriptor, InodeId inode);
 
 }  // namespace hivefs

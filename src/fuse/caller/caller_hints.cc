@@ -411,4 +411,15 @@ bool MayHoldLease(pid_t thread_id) {
   return static_cast<bool>(error);
 }
 
+bool IsReadingOtherFile(pid_t thread_id, InodeId inode) {
+  constexpr std::array kCallNumbers{SYS_read,    SYS_readv,  SYS_pread64,  SYS_preadv,
+                                    SYS_preadv2, SYS_splice, SYS_sendfile, SYS_copy_file_range};
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id, 1);
+  if (!call || std::ranges::count(kCallNumbers, call->number) == 0) return false;
+  // A stacked filesystem, such as overlayfs, reads `inode` through a file with another number.
+  if (HasKernelFrame(thread_id, {" ovl_", " backing_file_"})) return false;
+  const auto descriptor = static_cast<int>(call->arguments[call->number == SYS_sendfile ? 1 : 0]);
+  return IsDescriptorOfOtherFile(thread_id, descriptor, inode);
+}
+
 }  // namespace hivefs

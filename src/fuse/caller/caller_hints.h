@@ -27,5 +27,7 @@ bool MayBeInRename(pid_t thread_id);
 PositionHint ReadPositionUse(DirectCall call);
 // False if none of the thread's descriptors has a lease from F_SETLEASE.
 bool MayHoldLease(pid_t thread_id);
+// True if the thread sleeps in a read or a splice whose source is not `inode`.
+bool IsReadingOtherFile(pid_t thread_id, InodeId inode);
 
 }  // namespace hivefs

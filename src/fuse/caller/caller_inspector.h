@@ -71,8 +71,8 @@ struct OffsetRequest {
 };
 
 struct ReaderState {
-  // False if it is in no read call, or if it sleeps, which such a call does not between taking the
-  // last page and the size.
+  // False if it is in no read call, or if it sleeps. Between taking the last page and the size,
+  // such a call sleeps only on a later page; see FindPageWait.
   bool may_be_reading = true;
   Duration cpu_time{};
 };
@@ -136,7 +136,15 @@ class CallerInspector {
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());
   }
-  // Of all other processes. This reads /proc for each thread, and is absent if that fails.
+  // True if a read call that has taken some pages keeps them while it waits for the next one.
+  virtual bool MayReaderSleepWithPages() const { return false; }
+  // Returns how often the thread has slept, unless /proc proves that it is not waiting for a page
+  // in a read call of `inode`.
+  virtual Future<std::optional<uint64_t>> FindPageWait(pid_t /*thread_id*/, InodeId /*inode*/) {
+    return MakeReadyFuture(std::optional<uint64_t>());
+  }
+  // Of all other processes, including those that may be waiting for a page. This reads /proc for
+  // each thread, and is absent if that fails.
   virtual Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() {
     return MakeReadyFuture(std::optional<std::vector<pid_t>>(std::in_place));
   }

@@ -91,6 +91,15 @@ Future<std::optional<ReaderState>> LinuxCallerInspector::GetReaderState(pid_t th
   return threads_.Submit([thread_id] { return ReadReaderState(thread_id); });
 }
 
+bool LinuxCallerInspector::MayReaderSleepWithPages() const {
+  static const bool kResult = DoesKernelSleepWithPages();
+  return kResult;
+}
+
+Future<std::optional<uint64_t>> LinuxCallerInspector::FindPageWait(pid_t thread_id, InodeId inode) {
+  return threads_.Submit([thread_id, inode] { return ReadPageWait(thread_id, inode); });
+}
+
 Future<std::optional<std::vector<pid_t>>> LinuxCallerInspector::ListRunnableThreads() {
   return threads_.Submit(&ScanRunnableThreads);
 }

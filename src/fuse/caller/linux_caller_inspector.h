@@ -32,6 +32,8 @@ class LinuxCallerInspector final : public CallerInspector {
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
+  bool MayReaderSleepWithPages() const override;
+  Future<std::optional<uint64_t>> FindPageWait(pid_t thread_id, InodeId inode) override;
   Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override;
 
  private:

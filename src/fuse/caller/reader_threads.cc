@@ -2,10 +2,14 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
 #include <filesystem>
+
+#include "fuse/caller/caller_hints.h"
 
 namespace hivefs {
 namespace {
@@ -31,12 +35,12 @@ std::optional<std::vector<pid_t>> ListThreads(pid_t process_id) {
   }
 }
 
-// True if `stack` reaches its entry into the kernel, and has no function of a read or a splice. The
-// stack of a thread that has a processor is empty or broken.
-bool IsInOtherCall(const std::string& stack) {
+// True if `stack` reaches its entry into the kernel, and has none of `names`. The stack of a thread
+// that has a processor is empty or broken.
+bool LacksFunctions(const std::string& stack, std::initializer_list<const char*> names) {
   const auto has_name = [&stack](const char* name) { return absl::StrContains(stack, name); };
   constexpr std::array kEntryNames{" entry_SYSCALL", " asm_", " ret_from_fork", " el0t_"};
-  return std::ranges::any_of(kEntryNames, has_name) && !has_name("_read") && !has_name("splice");
+  return std::ranges::any_of(kEntryNames, has_name) && std::ranges::none_of(names, has_name);
 }
 
 }  // namespace
@@ -45,12 +49,34 @@ bool IsInOtherCall(const std::string& stack) {
 std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
   const std::string state = ThreadStatus(thread_id).GetField("State");
   if (state.empty() && !HasThreadExited(thread_id)) return std::nullopt;
-  if (!state.starts_with('R') || IsInOtherCall(ReadThreadFile(thread_id, "stack"))) {
+  if (!state.starts_with('R') ||
+      LacksFunctions(ReadThreadFile(thread_id, "stack"), {"_read", "splice"})) {
     return ReaderState{.may_be_reading = false};
   }
   const std::string statistics = ReadThreadFile(thread_id, "schedstat");
   if (statistics.empty()) return std::nullopt;
   return ReaderState{.cpu_time = std::strtoll(statistics.c_str(), nullptr, 10) * 1ns};
+}
+
+// The wait for a page is killable, which /proc shows as the state D.
+std::optional<uint64_t> ReadPageWait(pid_t thread_id, InodeId inode) {
+  const ThreadStatus status(thread_id);
+  const std::string state = status.GetField("State");
+  if (state.empty() ? HasThreadExited(thread_id) : !state.starts_with('D')) return std::nullopt;
+  if (LacksFunctions(ReadThreadFile(thread_id, "stack"),
+                     {" filemap_get_pages", " filemap_read", " filemap_splice_read"}) ||
+      IsReadingOtherFile(thread_id, inode)) {
+    return std::nullopt;
+  }
+  return state.empty() ? 0 : status.GetNumber("voluntary_ctxt_switches");
+}
+
+// Newer kernels return the pages that are up to date first (filemap_get_pages). Linux 6.12 does
+// not, and 7.3 is the oldest one on which we have seen that.
+bool DoesKernelSleepWithPages() {
+  utsname system{};
+  uname(&system);
+  return strverscmp(system.release, "7.3") < 0;
 }
 
 std::optional<std::vector<pid_t>> ScanRunnableThreads() {
@@ -63,7 +89,8 @@ std::optional<std::vector<pid_t>> ScanRunnableThreads() {
     if (!thread_ids) return std::nullopt;
     for (const pid_t thread_id : *thread_ids) {
       const std::string state = ThreadStatus(thread_id).GetField("State");
-      if (state.empty() || state.starts_with('R')) runnable_ids.push_back(thread_id);
+      if (state.empty() || state.starts_with('R') || state.starts_with('D'))
+        runnable_ids.push_back(thread_id);
     }
   }
   return runnable_ids;

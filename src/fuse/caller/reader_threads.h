@@ -8,7 +8,12 @@
 namespace hivefs {
 
 std::optional<ReaderState> ReadReaderState(pid_t thread_id);
-// Returns the runnable threads of all other processes, or nullopt if /proc cannot be read.
+// See CallerInspector::FindPageWait.
+std::optional<uint64_t> ReadPageWait(pid_t thread_id, InodeId inode);
+// See CallerInspector::MayReaderSleepWithPages. This function does not block.
+bool DoesKernelSleepWithPages();
+// Returns the threads of all other processes that are runnable or sleep uninterruptibly, as they do
+// on a page. The result is nullopt if /proc cannot be read.
 std::optional<std::vector<pid_t>> ScanRunnableThreads();
 
 }  // namespace hivefs

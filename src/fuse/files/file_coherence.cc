@@ -66,6 +66,7 @@ void FileCoherence::RecordRequest(const FileCall& call, uint32_t opcode) {
     backlog_time_ = std::min(backlog_time_, GetTime());
   }
   if (opcode == FUSE_FSYNC || HoldsInodeLock(opcode)) node->written_back_range = {};
+  if (HoldsInodeLock(opcode)) SleepingReaderGuard::CancelPreparation(*node);
   if (opcode == FUSE_RELEASE) {
     FileMappings::RecordRelease(*node, call.handle);
     FileRanges::RecordRelease(*node, call.handle);

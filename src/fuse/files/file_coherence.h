@@ -35,6 +35,7 @@ class FileCoherence final : public KernelFileCache {
   InodeLockHolders& lock_holders() { return lock_holders_; }
   FileSizes& sizes() { return sizes_; }
   OutdatedSizeGuard& size_guard() { return size_guard_; }
+  SleepingReaderGuard& reader_guard() { return reader_guard_; }
   FileMappings& mappings() { return mappings_; }
   FileRanges& ranges() { return ranges_; }
   FileWrites& writes() { return writes_; }
@@ -53,10 +54,11 @@ class FileCoherence final : public KernelFileCache {
   InodeLockHolders lock_holders_{inodes_, updater_};
   FileSizes sizes_{filesystem_, device_, inodes_, updater_, lock_holders_};
   OutdatedSizeGuard size_guard_{filesystem_, device_, inodes_, updater_};
+  SleepingReaderGuard reader_guard_{filesystem_, device_, inodes_, updater_};
   FileMappings mappings_{filesystem_, inodes_, updater_};
   FileRanges ranges_{filesystem_, inodes_, updater_};
-  FileWrites writes_{filesystem_, device_,   inodes_,        updater_,
-                     size_guard_, mappings_, direct_io_mode_};
+  FileWrites writes_{filesystem_, device_,       inodes_,   updater_,
+                     size_guard_, reader_guard_, mappings_, direct_io_mode_};
   WithdrawnWrites withdrawn_writes_{inodes_, updater_};
   PageReads reads_{filesystem_, device_, inodes_, updater_};
   FileHandles handles_{filesystem_,

@@ -48,6 +48,10 @@ Task<Status> FileReply::SendAttributes(AttributeReply reply, FileHandleId handle
   const FileCall call = request_.GetCall(handle);
   bool has_waited = co_await files_.reads().PaceReader(call);
   has_waited |= HIVEFS_CO_TRY(co_await sizes.UpdateSize(call));
+  while (co_await files_.reader_guard().DelayReadCall(call)) {
+    has_waited = true;
+    HIVEFS_CO_TRY(co_await sizes.UpdateSize(call));
+  }
   if (has_waited) reply.valid_until = {};
   // A write or a change of the size has made the kernel discard each reply with the permissions.
   if (!has_verified_permissions) {

@@ -142,10 +142,12 @@ Future<> FileUpdater::StartDrop(const KernelFileInodePointer& node, std::vector<
   const Promise<> finished;
   if (is_stopped_) return finished.GetFuture();
   tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
-    node->file.pages().BeginDrop();
+    FileRange covered_range;
+    for (const FileRange range : ranges) covered_range.Include(GetCoveredPages(range));
+    node->file.pages().BeginDrop(covered_range);
     readers_.RecordForcedDrop(*node);
     co_await InvalidatePages(*node, ranges);
-    node->file.pages().EndDrop();
+    node->file.pages().EndDrop(covered_range);
     readers_.RecordForcedDrop(*node);
     finished.SetValue();
   });
@@ -166,12 +168,18 @@ Task<> FileUpdater::DropPages(KernelFileInodePointer node, FileRange range) {
 }
 
 // The write keeps its last page locked if it covers only a part of it, and that is not up to date.
-Task<> FileUpdater::DropWrittenPages(KernelFileInodePointer node, FileRange range) {
+Task<> FileUpdater::DropWrittenPages(KernelFileInodePointer node, FileRange range,
+                                     bool probes_first) {
   ++node->raced_write_count;
   const FileRange last_page = GetPageRange(range.end - 1);
   const KernelPages& pages = node->file.pages();
   if (!pages.MayBeLockedByWrite()) co_return co_await DropPages(node, range);
   co_await DropPages(node, {range.begin, last_page.begin});
+  if (probes_first) {
+    co_await readers_.WaitForPageLocks(*node);
+    const auto state = co_await WaitUntilEvicted(node, last_page, false, /*max_attempt_count=*/1);
+    if (state == NodeAccess::PageState::kNotUpToDate && pages.MayBeLockedByWrite()) co_return;
+  }
   const Promise<> finished;
   TaskScope scope;
   scope.Spawn([&]() -> Task<> {
@@ -229,12 +237,16 @@ Task<NodeAccess::PageState> FileUpdater::WaitUntilEvicted(KernelFileInodePointer
 Task<> FileUpdater::FinishUncachedChange(KernelFileInodePointer node, FileRange range,
                                          uint64_t old_size) {
   KernelFile& file = node->file;
+  const bool extends = file.size() > old_size || range.end > file.kernel_size().min();
+  // A read call may sleep with the padded page, on one that a failed write has left beyond the
+  // size.
+  if (file.size() > old_size && file.HasHandle(&KernelFile::Handle::IsOpenPageReader)) {
+    range.end = kWholeFile.end;
+  }
   file.RecordChange(range, file.size());
   if (!file.HasHandle(&KernelFile::Handle::is_readable)) co_return;
   co_await UpdatePages(node);
-  if (file.size() > old_size || range.end > file.kernel_size().min()) {
-    co_await WaitForReaders(*node);
-  }
+  if (extends || file.size() > old_size) co_await WaitForReaders(*node);
 }
 
 // The kernel sets the size, and then waits for the lock of the last page.

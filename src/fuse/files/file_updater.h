@@ -52,8 +52,9 @@ class FileUpdater {
   Future<> StartDrop(const KernelFileInodePointer& node, std::vector<FileRange> ranges);
   // Like StartDrop, but waits until each page has been dropped or locked by a READ request.
   Task<> DropPages(KernelFileInodePointer node, FileRange range);
-  // DropPages for the request of a cached write, which may have locked the last page.
-  Task<> DropWrittenPages(KernelFileInodePointer node, FileRange range);
+  // DropPages for the request of a cached write, which may have locked the last page. The drop of a
+  // locked page outlasts the write. With `probes_first`, such a page is left alone.
+  Task<> DropWrittenPages(KernelFileInodePointer node, FileRange range, bool probes_first = false);
   // Drops the pages of `range`, which a request has changed without them, and waits for their
   // readers.
   Task<> FinishUncachedChange(KernelFileInodePointer node, FileRange range, uint64_t old_size);

@@ -38,6 +38,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
   if (write.path == kDirect) {
     // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
     updater_.readers().RecordForcedDrop(*node);
+    SleepingReaderGuard::CancelPreparation(*node);
     if (write.holds_lock) locked_request.emplace(file);
   }
   bool is_answered = false;
@@ -45,6 +46,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
     is_answered = true;
     locked_request.reset();
     write.ownership_wait.reset();
+    if (write.path == kCached) reader_guard_.RecordErrorReply(write);
   });
   std::optional<TaskScope> lock_probe;
   if (write.path == kDirect && !write.holds_lock && file.HasHandle(&Handle::WritesPages)) {
@@ -66,6 +68,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
     file.pages().BeginCachedWrite(write.range);
     write.cached_write = node->BeginCachedWrite(write.range);
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+    reader_guard_.BeginWrite(write, is_owned);
     scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
     if (!is_owned) write.ownership_wait.emplace().Spawn(UnblockUpdates(write));
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
@@ -85,6 +88,7 @@ Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, Writ
   lock_probe.reset();
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
   while (write.has_permitted_growth && node->IsRaisingSize()) co_await node->changed.Wait();
+  if (write.path == kCached && !status.ok()) reader_guard_.RecordErrorReply(write);
   co_return status;
 }
 
@@ -93,6 +97,7 @@ Task<> FileWrites::RecordResult(WriteCall& write, FileHandleId handle, bool is_a
   write.ownership_wait.reset();
   if (write.cached_write) {
     write.cached_write->is_applied = is_applied;
+    reader_guard_.RecordWriteResult(write, is_applied && write.IsMisplaced());
     node->changed.NotifyAll();
   }
   co_await (is_applied ? FinishWrite(write) : FinishRefusedWrite(write));
@@ -113,13 +118,21 @@ Task<bool> FileWrites::FinishWrites(InodeId inode) {
   if (!node) co_return true;
   // The holder of the inode lock may be waiting for the end of this release.
   if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
-  if (!node->file.kernel_size().HasUnconfirmedReply() && !node->file.HasLockedRequest() &&
-      node->cached_write_count == 0 && node->written_back_range.IsEmpty()) {
+  const bool guards_readers =
+      node->file.HasHandle(&Handle::AppendsToPages) && reader_guard_.MayHaveSleepingReader(*node);
+  if (!guards_readers && !node->file.kernel_size().HasUnconfirmedReply() &&
+      !node->file.HasLockedRequest() && node->cached_write_count == 0 &&
+      node->written_back_range.IsEmpty()) {
     co_return true;
   }
   const InodeLockDemand demand(updater_, node);
-  co_return (co_await AwaitFor(FileUpdater::kWriteCallTimeout, updater_.WaitForLock(node)))
-      .has_value();
+  if (!co_await AwaitFor(FileUpdater::kWriteCallTimeout, updater_.WaitForLock(node)))
+    co_return false;
+  // After new attributes, the next append reaches SleepingReaderGuard::PrepareWriteCall.
+  if (guards_readers) {
+    co_await AwaitFor(FileUpdater::kInodeLockTimeout, updater_.GetKernelAttributes(*node));
+  }
+  co_return true;
 }
 
 Task<Status> FileWrites::SyncWrite(KernelFileInodePointer node, FileHandleId handle) {
@@ -137,9 +150,12 @@ Task<> FileWrites::HideWaitingWrite(WriteCall& write, bool is_owned) {
     co_await SleepFor(kThrottledWriteDelay);
     StopTrackingReadOnlyHandles(write.node->file);
   }
-  const Future<> drop = updater_.StartDrop(write.node, {write.range});
-  co_await drop;
-  write.ForgetCachedWrite();
+  // No reader reaches a page beyond the size, and its drop would outlast the write.
+  FileRange range = write.range;
+  if (write.is_last_page_hidden) range.end = write.preceding_pages->end;
+  if (range.IsEmpty()) co_return;
+  co_await updater_.StartDrop(write.node, {range});
+  if (range == write.range) write.ForgetCachedWrite();
 }
 
 // The caller keeps the inode lock, and perhaps that of its last page, while it awaits the
@@ -149,6 +165,7 @@ Task<> FileWrites::UnblockUpdates(WriteCall& write) {
   const KernelFileInodePointer node = write.node;
   KernelFile& file = node->file;
   co_await SleepFor(FileUpdater::kInodeLockTimeout);
+  if (!co_await reader_guard_.ExcludeReaders(write)) co_return;
   const absl::Cleanup end_wait = [&file] {
     file.pages().SetWrittenPageInvalid(false);
     file.SetWaitingWrite(false);
@@ -175,7 +192,11 @@ Task<Status> FileWrites::ApplyWrite(WriteCall& write, FileHandleId handle, Buffe
   flags.open_flags &= ~O_SYNC;
   if (flags.is_writeback)
     co_return co_await mappings_.ApplyWriteback(write, handle, std::move(data), flags);
-  flags.is_append = [&] { return size_guard_.IsAppend(write); };
+  flags.is_append = [&]() -> Task<Result<bool>> {
+    write.ownership_wait.reset();
+    HIVEFS_CO_TRY(co_await reader_guard_.AdmitWrite(write));
+    co_return co_await size_guard_.IsAppend(write);
+  };
   if (write.CanBeHidden() &&
       (write.MayHaveSuccessor() || write.node->appends.synchronous_thread_ == write.thread_id)) {
     flags.find_append_call = [&] { return FindAppendCall(write, handle); };
@@ -209,6 +230,14 @@ Task<std::optional<AppendCall>> FileWrites::FindAppendCall(WriteCall& write, Fil
   co_return call;
 }
 
+Task<> FileWrites::DropWrittenPages(WriteCall& write, bool probes_first) {
+  KernelPages& pages = write.node->file.pages();
+  // After an early reply, the next write may have started.
+  if (!write.is_answered) pages.BeginFillCount(GetPageRange(write.range.end - 1));
+  co_await updater_.DropWrittenPages(write.node, write.range, probes_first);
+  if (!write.is_answered) pages.EndFillCount();
+}
+
 Task<> FileWrites::FinishWrite(WriteCall& write) {
   using enum WriteCall::Path;
   const KernelFileInodePointer& node = write.node;
@@ -218,7 +247,7 @@ Task<> FileWrites::FinishWrite(WriteCall& write) {
   const uint64_t old_kernel_size = file.kernel_size().min();
   if (write.path == kWriteback) co_return updater_.RunActions(node);
 
-  const bool is_misplaced = write.is_append && offset != old_size;
+  const bool is_misplaced = write.IsMisplaced();
   const FileRange range = is_misplaced ? FileRange{old_size, old_size + end - offset} : write.range;
   if (is_misplaced) {
     file.RecordMisplacedAppend(write.range);
@@ -235,7 +264,7 @@ Task<> FileWrites::FinishWrite(WriteCall& write) {
       if (!is_misplaced && file.HasHandle(&Handle::MayDirtyPages)) {
         file.pages().RecordMissedWrite(range);
       }
-      co_await updater_.DropWrittenPages(node, write.range);
+      co_await DropWrittenPages(write, /*probes_first=*/write.is_last_page_hidden);
       co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
     }
     // A direct write whose caller is killed can drop the padded page and send no request.
@@ -243,6 +272,7 @@ Task<> FileWrites::FinishWrite(WriteCall& write) {
       updater_.readers().RecordForcedDrop(*node);
     }
     if (extends) co_await updater_.WaitForReaders(*node);
+    SleepingReaderGuard::EndWrite(write);
   }
   file.RecordWriteReply(end, write.path != kCached);
   file.SetUnconfirmedThread(write.holds_lock ? write.thread_id : 0);
@@ -257,7 +287,10 @@ Task<> FileWrites::FinishRefusedWrite(WriteCall& write) {
   KernelFile& file = node->file;
   // The kernel keeps refused bytes in clean pages. Those of a writeback are locked until the reply.
   if (write.path == kWriteback) file.RecordChange(write.range, file.size());
-  if (write.path == kCached) co_await updater_.DropWrittenPages(node, write.range);
+  if (write.path == kCached) {
+    co_await DropWrittenPages(write, /*probes_first=*/false);
+    SleepingReaderGuard::EndWrite(write);
+  }
   // Otherwise, the update corrects the size once it has the inode lock.
   if (write.may_be_misplaced && (write.holds_lock || file.HasLockFailed())) {
     if (write.path == kDirect) co_await updater_.Update(node);

@@ -98,6 +98,7 @@ Task<> InodeLockHolders::HoldInodeLock(KernelNodeId id) {
   if (!node || !node->file.RecordLockAcquired()) co_return;
   updater_.RunActions(node);
   while (node->file.HoldsLock()) co_await node->changed.Wait();
+  node->file.pages().ResetWriteRace();  // No write has copied into the pages yet.
 }
 
 }  // namespace hivefs

@@ -105,6 +105,15 @@ struct KernelFileInode {
     friend class FileHandles;
     bool has_exclusive_lock_ = false;
   } locks;
+  class {
+    friend class SleepingReaderGuard;
+    TimePoint deadline_;  // Until then, the GETATTR of a read call waits, and a READ of `pages_`.
+    FileRange pages_;
+    bool awaits_write_ = false;        // That READ also waits for the result of the cached write.
+    std::multiset<pid_t> thread_ids_;  // Of the delayed READ requests.
+    // The caller of the last PrepareWriteCall, until a READ fills the padded page.
+    std::optional<pid_t> prepared_thread_id_;
+  } reader_delay;
 
   // True if a cached append that took the inode lock now could take a size that is about to rise.
   bool IsRaisingSize() const {

@@ -77,7 +77,6 @@ Task<> OutdatedSizeGuard::DelayRepeatedRefusal(KernelFileInodePointer node, uint
 // nor RWF_NOAPPEND. So a write at an outdated size is refused unless /proc shows its call.
 Task<Result<bool>> OutdatedSizeGuard::IsAppend(WriteCall& write) {
   KernelFile& file = write.node->file;
-  write.ownership_wait.reset();
   while (write.has_permitted_growth && write.node->IsRaisingSize()) {
     co_await write.node->changed.Wait();
   }

@@ -63,6 +63,14 @@ std::span<PaddedPageReaders::Reader> PaddedPageReaders::GetReaders(KernelNodeId 
   return found != readers_.end() ? found->second : std::span<Reader>();
 }
 
+std::vector<pid_t> PaddedPageReaders::ListKnownThreads(KernelNodeId node) {
+  std::vector<pid_t> thread_ids;
+  for (const Reader& reader : GetReaders(node)) {
+    if (reader.thread_id != kAnyThread) thread_ids.push_back(reader.thread_id);
+  }
+  return thread_ids;
+}
+
 void PaddedPageReaders::ReleaseThread(KernelFileInode& node, pid_t thread_id) {
   for (Reader& reader : GetReaders(node.id)) {
     if (reader.thread_id != thread_id) continue;

@@ -13,6 +13,10 @@ namespace hivefs {
 //
 // Any thread may read through an untracked handle without a request. One entry stands for all of
 // them, and its probe covers each runnable thread of the machine.
+//
+// A call can also sleep with the padded page, on the lock of a later one. So the caller of Wait has
+// first dropped all later pages, which wakes such a call. The page that a cached write has locked
+// cannot be dropped, and is the concern of SleepingReaderGuard.
 class PaddedPageReaders {
  public:
   explicit PaddedPageReaders(CallerInspector& inspector) : inspector_(inspector) {}
@@ -36,6 +40,12 @@ class PaddedPageReaders {
   // Delays a read call after a probe of all threads, because that call causes the next such probe.
   // So `tail -f` costs a direct writer a fraction of its time. Returns true if it has waited.
   Task<bool> PaceReader(KernelFileInode& node, pid_t thread_id);
+
+  // Returns the threads that have sent a request for an open handle.
+  std::vector<pid_t> ListKnownThreads(KernelNodeId node);
+  // Returns true if the thread sleeps, or has no page that was dropped before the first call with
+  // `initial_cpu_time`.
+  Task<bool> HasLeftCall(pid_t thread_id, std::optional<Duration>& initial_cpu_time);
 
  private:
   static constexpr pid_t kAnyThread = -1;
@@ -61,9 +71,6 @@ class PaddedPageReaders {
   void AwaitReader(Reader& reader);
   Task<> ProbeReader(KernelFileInode& node, Reader probed);
   Task<> ProbeAllThreads(KernelFileInode& node, uint64_t version);
-  // Returns true if the thread has no page that was dropped before the first call with
-  // `initial_cpu_time`.
-  Task<bool> HasLeftCall(pid_t thread_id, std::optional<Duration>& initial_cpu_time);
 
   CallerInspector& inspector_;
   absl::flat_hash_map<KernelNodeId, std::vector<Reader>> readers_;

@@ -1,6 +1,7 @@
 #include "fuse/files/page_reads.h"
 
 #include "async/wait.h"
+#include "fuse/files/sleeping_reader_guard.h"
 
 namespace hivefs {
 namespace {
@@ -49,8 +50,10 @@ Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
                                [range](FileRange write) { return write.Overlaps(range); })) {
       co_await node->changed.Wait();
     }
+    const bool is_delayed =
+        co_await SleepingReaderGuard::DelayPageRead(*node, range, call.thread_id);
     if (!has_page_locks) co_return Status::FromErrno(EINTR);
-    if (raced_write_count != node->raced_write_count) continue;
+    if (is_delayed || raced_write_count != node->raced_write_count) continue;
     const uint64_t data_end = range.begin + GetTotalSize(data);
     if (file.MayReplyToRead(range, data_end)) {
       reply_end = data_end;

@@ -30,6 +30,15 @@ struct WriteCall {
   bool has_permitted_growth = false;
   bool has_explicit_offset = false;         // It is no size that the kernel had before that growth.
   std::optional<TaskScope> ownership_wait;  // Runs UnblockUpdates.
+  // For SleepingReaderGuard: the pages that a reader may have while it sleeps on the write's last
+  // page, and the result of the probe for such readers.
+  std::optional<FileRange> preceding_pages;
+  std::optional<Future<bool>> has_no_reader;
+  std::optional<TaskScope> reader_probe;
+  bool is_last_page_hidden = false;  // It was beyond the kernel's size at the write's arrival.
+  bool may_be_missing = false;       // From the padded page.
+  bool has_misplaced_successor = false;
+  bool is_answered = false;  // With an error.
 
   static Path SelectPath(const WriteFlags& flags) {
     if (flags.is_writeback) return Path::kWriteback;
@@ -37,6 +46,9 @@ struct WriteCall {
   }
 
   bool HasOpenFlag(int flag) const { return (flags.open_flags & flag) != 0; }
+
+  // True if the host has appended the bytes at another offset. `node->file` must not have them yet.
+  bool IsMisplaced() const { return is_append && range.begin != node->file.size(); }
 
   // The kernel ends a request at its size limit, and after a first page that is not up to date.
   bool MayHaveSuccessor() const {

@@ -23,13 +23,22 @@ Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint
   Inode& inode = file.inode;
   if (offset >= inode.attributes.size) co_return "";
   const auto first_page = HIVEFS_CO_TRY(co_await ReadPage(process, file, offset / kPageSize));
+  const uint64_t truncation_count = inode.truncation_count;
   std::vector pages{first_page};
   for (uint64_t index = first_page->index + 1; index * kPageSize < end; ++index) {
     const std::shared_ptr<Page> page = FindPage(inode, index);
-    if (!page || !page->is_up_to_date) break;
-    pages.push_back(page);
+    if (!page) break;
+    if (page->is_up_to_date) {
+      pages.push_back(page);
+      continue;
+    }
+    // This page can be beyond the size. The call continues with `pages`, also after an error.
+    if (inode.kernel.SleepsWithPages()) {
+      const Result<bool> is_read = co_await UpdatePage(process, file, page);
+      if (is_read.ok() && *is_read) pages.push_back(page);
+    }
+    break;
   }
-  const uint64_t truncation_count = inode.truncation_count;
   if ((pages.back()->index + 1) * kPageSize > inode.attributes.size) {
     co_await inode.kernel.WidenRace(600ms);
   }
@@ -141,6 +150,19 @@ Task<Result<size_t>> WriteDirect(const Process& process, File& file, uint64_t of
   co_return bytes.size();
 }
 
+Task<Result<size_t>> WriteOnce(const Process& process, File& file, uint64_t offset,
+                               std::string bytes) {
+  Inode& inode = file.inode;
+  const Semaphore::Permit lock = co_await inode.lock.Acquire(kExclusiveLock);
+  if ((file.flags & O_APPEND) != 0) offset = inode.attributes.size;
+  if (file.IsDirect()) co_return co_await WriteDirect(process, file, offset, std::move(bytes));
+  if (!inode.has_no_capabilities) {
+    std::ignore = co_await RequestAbsentXattr(process, inode, "security.capability");
+    inode.has_no_capabilities = true;
+  }
+  co_return co_await WriteCached(process, file, offset, std::move(bytes));
+}
+
 // Returns the page locked.
 Task<Result<std::shared_ptr<Page>>> HandlePageFault(const Process& process, File& file,
                                                     uint64_t index) {
@@ -191,17 +213,21 @@ Task<Result<std::string>> ReadFile(const Process& process, File& file, uint64_t 
   co_return co_await CallMount(process, FUSE_READ, inode, EncodeStruct(arguments));
 }
 
+// The mount can refuse a cached write beside a reader that sleeps on a page, and the application
+// then repeats it (docs/reference/known-issues.md).
 Task<Result<size_t>> WriteFile(const Process& process, File& file, uint64_t offset,
                                std::string bytes) {
-  Inode& inode = file.inode;
-  const Semaphore::Permit lock = co_await inode.lock.Acquire(kExclusiveLock);
-  if ((file.flags & O_APPEND) != 0) offset = inode.attributes.size;
-  if (file.IsDirect()) co_return co_await WriteDirect(process, file, offset, std::move(bytes));
-  if (!inode.has_no_capabilities) {
-    std::ignore = co_await RequestAbsentXattr(process, inode, "security.capability");
-    inode.has_no_capabilities = true;
+  constexpr int kMaxAttemptCount = 5;
+  const Kernel& kernel = process.kernel;
+  for (int attempt = 1;; ++attempt) {
+    const uint64_t ended_wait_count = kernel.page_wait_count - kernel.page_waiters.size();
+    const Result<size_t> count = co_await WriteOnce(process, file, offset, bytes);
+    const bool may_be_refused = kernel.SleepsWithPages() && !file.IsDirect() &&
+                                kernel.page_wait_count > ended_wait_count && !process.has_signal;
+    if (count.status().ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
+      co_return count;
+    }
   }
-  co_return co_await WriteCached(process, file, offset, std::move(bytes));
 }
 
 Task<Status> SyncFile(const Process& process, File& file) {

@@ -51,6 +51,7 @@ struct Page {
   bool is_up_to_date = false;
   bool is_mapped = false;
   bool is_dirty = false;
+  uint64_t unlock_count = 0;
 };
 
 // The kernel keeps no unused FUSE inode: the last reference sends FORGET.
@@ -123,11 +124,22 @@ struct Process : Thread {
   std::function<bool()> is_buffer_unreadable = [] { return false; };
 };
 
+struct PageWaiter {
+  const Inode& inode;
+  const Page& page;
+  uint64_t unlock_count = 0;  // Of `page`, at the start of the wait.
+  uint64_t sleep_count = 0;   // Of all threads, so it rises with each sleep of one.
+
+  bool IsAsleep() const { return page.unlock_count == unlock_count; }
+};
+
 struct Kernel {
   Kernel(Simulator& simulator, std::string name, const KernelOptions& kernel_options);
   ~Kernel() { is_shutting_down = true; }
 
   bool IsAtLeast(LinuxVersion version) const { return options.version >= version; }
+  // True if a read call that finds a later page not up to date keeps its earlier ones, and sleeps.
+  bool SleepsWithPages() const { return !IsAtLeast({7, 3}); }
   bool HasCapability(uint32_t flag) const { return (capabilities & flag) != 0; }
   // A preemption between two steps whose race ordinary ones hit too rarely.
   Task<> WidenRace(Duration max_duration) {
@@ -161,6 +173,7 @@ struct Kernel {
   uint64_t attribute_version = 1;
   uint64_t eviction_count = 0;
   uint64_t dentry_count = 0;
+  uint64_t page_wait_count = 0;
   uint64_t lock_owner_count = 0;
   std::vector<uint64_t> free_lock_owners;
   // The ids exceed those of all real threads, so that no probe of /proc finds one.
@@ -169,8 +182,9 @@ struct Kernel {
   std::multiset<pid_t> page_reader_ids;  // Of the threads in a cached read or a page fault.
   std::set<pid_t> ftruncate_ids;         // Of the visible threads in that call.
   std::set<pid_t> truncating_open_ids;   // Of the threads in an open with O_TRUNC.
-  std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
   std::set<pid_t> permission_check_ids;  // Of the threads in a permission check.
+  // The threads that wait to read a locked page.
+  std::map<pid_t, PageWaiter> page_waiters;
   // Of the threads in mkdir, symlink or link.
   std::map<pid_t, std::string> created_names;
 

@@ -146,7 +146,29 @@ Task<std::shared_ptr<Page>> LockOrCreatePage(Inode& inode, uint64_t index) {
 
 void UnlockPage(Inode& inode, Page& page) {
   page.is_locked = false;
+  ++page.unlock_count;
   inode.kernel.scheduler.WakeThreads();
+}
+
+Task<Result<bool>> UpdatePage(const Process& process, File& file, std::shared_ptr<Page> page) {
+  Inode& inode = file.inode;
+  Kernel& kernel = inode.kernel;
+  if (page->is_locked) {
+    const PageWaiter waiter{inode, *page, page->unlock_count, ++kernel.page_wait_count};
+    kernel.page_waiters.emplace(process.id, waiter);
+    co_await kernel.scheduler.WaitUntil([&] { return !waiter.IsAsleep() || process.is_killed; });
+    kernel.page_waiters.erase(process.id);
+    co_return false;
+  }
+  if (!page->is_cached || page->is_up_to_date) co_return page->is_cached;
+  page->is_locked = true;
+  co_await WaitForPageWriteback(inode, page->index);
+  const uint64_t version = kernel.attribute_version;
+  const auto reply = co_await CallMount(process, FUSE_READ, inode, EncodeRead(file, {page}));
+  co_await kernel.WidenRace(200ms);
+  CompleteRead(inode, {page}, version, reply);
+  HIVEFS_CO_TRY(reply.status());
+  co_return true;
 }
 
 Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file, uint64_t index) {
@@ -154,22 +176,12 @@ Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file,
   while (!process.is_killed) {
     if (!inode.pages.contains(index)) co_await StartReadahead(process, file, index);
     std::shared_ptr<Page> page = FindPage(inode, index);
-    if (page && page->is_up_to_date) co_return page;
-    if (page && page->is_locked) {
-      inode.kernel.page_waiter_ids.insert(process.id);
-      co_await inode.kernel.scheduler.WaitUntil(
-          [&] { return !page->is_locked || process.is_killed; });
-      inode.kernel.page_waiter_ids.erase(process.id);
-      continue;
+    if (!page) {
+      page = AddLockedPage(inode, index);
+      page->is_locked = false;
     }
-    page = co_await LockOrCreatePage(inode, index);
-    co_await WaitForPageWriteback(inode, index);
-    const uint64_t version = inode.kernel.attribute_version;
-    const auto reply = co_await CallMount(process, FUSE_READ, inode, EncodeRead(file, {page}));
-    co_await inode.kernel.WidenRace(200ms);
-    CompleteRead(inode, {page}, version, reply);
-    HIVEFS_CO_TRY(reply.status());
-    co_return page;
+    if (page->is_up_to_date) co_return page;
+    if (HIVEFS_CO_TRY(co_await UpdatePage(process, file, page))) co_return page;
   }
   co_return Status::FromErrno(EINTR);
 }

@@ -16,6 +16,8 @@ void UnlockPage(Inode& inode, Page& page);
 Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file, uint64_t index);
 
 // Queues a WRITE for each dirty page.
+// Reads `page`, which was not up to date. If it is locked, this only waits, and returns false.
+Task<Result<bool>> UpdatePage(const Process& process, File& file, std::shared_ptr<Page> page);
 Task<> StartWriteback(Inode& inode, uint64_t first_index = 0, uint64_t last_index = UINT64_MAX);
 Task<> WaitForWriteback(Inode& inode);
 Task<> WaitForPageWriteback(Inode& inode, uint64_t index);

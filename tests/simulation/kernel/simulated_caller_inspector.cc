@@ -3,6 +3,14 @@
 #include "simulation/kernel/simulated_node_access.h"
 
 namespace hivefs::kernel_model {
+namespace {
+
+const PageWaiter* FindPageWaiter(const Kernel& kernel, pid_t thread_id) {
+  const auto found = kernel.page_waiters.find(thread_id);
+  return found != kernel.page_waiters.end() && found->second.IsAsleep() ? &found->second : nullptr;
+}
+
+}  // namespace
 
 CallerProbe SimulatedCallerInspector::GetCallerProbe() {
   return [this](pid_t thread_id) {
@@ -62,7 +70,16 @@ Future<std::optional<ReaderState>> SimulatedCallerInspector::GetReaderState(pid_
   return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
     co_return ReaderState{.may_be_reading = kernel_.page_reader_ids.contains(thread_id) &&
                                             !kernel_.connection.AwaitsReply(thread_id) &&
-                                            !kernel_.page_waiter_ids.contains(thread_id)};
+                                            FindPageWaiter(kernel_, thread_id) == nullptr};
+  });
+}
+
+Future<std::optional<uint64_t>> SimulatedCallerInspector::FindPageWait(pid_t thread_id,
+                                                                       InodeId inode) {
+  return kernel_.RunMountThread([this, thread_id, inode]() -> Task<std::optional<uint64_t>> {
+    const PageWaiter* waiter = FindPageWaiter(kernel_, thread_id);
+    if (waiter == nullptr || waiter->inode.attributes.ino != inode.value) co_return std::nullopt;
+    co_return waiter->sleep_count;
   });
 }
 

@@ -20,6 +20,8 @@ class SimulatedCallerInspector final : public CallerInspector {
   Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
                                          const std::set<std::string>& kernel_names) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
+  bool MayReaderSleepWithPages() const override { return kernel_.SleepsWithPages(); }
+  Future<std::optional<uint64_t>> FindPageWait(pid_t thread_id, InodeId inode) override;
   Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override;
 
  private:

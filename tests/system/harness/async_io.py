@@ -81,7 +81,7 @@ def open_ring(registered_descriptor=-1, entry_count=16):
         invoke_system_call(SYS_IO_URING_REGISTER, *arguments)
 
         def run_request(opcode, descriptor, data, offset, entry_flags=0):
-            buffer = ctypes.create_string_buffer(data)
+            buffer = data if isinstance(data, ctypes.Array) else ctypes.create_string_buffer(data)
             (index,) = struct.unpack_from("I", ring, tail_offset)
             fields = (opcode, entry_flags, descriptor, offset, ctypes.addressof(buffer), len(data))
             struct.pack_into("BBxxiqQI", entries, 64 * index, *fields)

@@ -35,8 +35,14 @@ struct FakeCallerInspector final : CallerInspector {
   Future<std::optional<std::vector<pid_t>>> ListRunnableThreads() override {
     return MakeReadyFuture(std::optional(std::vector{kThreadId}));
   }
+  bool MayReaderSleepWithPages() const override { return sleeps_with_pages; }
+  Future<std::optional<uint64_t>> FindPageWait(pid_t /*thread_id*/, InodeId /*inode*/) override {
+    return MakeReadyFuture(page_wait);
+  }
 
   ReaderState reader_state;
+  bool sleeps_with_pages = false;
+  std::optional<uint64_t> page_wait;
 };
 
 // Sends no request, and accepts each notification.
@@ -198,6 +204,65 @@ TEST_F(FileUpdaterTest, ThrottledExtensionWaitsForAnUnknownReader) {
     device.inspector.reader_state.may_be_reading = false;
     co_await SleepFor(1s);
     EXPECT_EQ(writes.size(), 0);
+    co_return Status();
+  });
+}
+
+// The thread kThreadId has the first page, and sleeps on the second, which the write has locked.
+TEST_F(FileUpdaterTest, MisplacedAppendIsRefusedOnlyBesideASleepingReader) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_RDWR);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    device.inspector.sleeps_with_pages = true;
+    device.inspector.reader_state.may_be_reading = false;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDWR));
+    HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, Buffer::CopyFrom("new"), {}));
+    files.RecordRemoteChange(InodeId{node.value}, 6, /*is_rewritten=*/false);
+    std::function<void()> on_error_reply;
+    const FileCall call{node, file.handle, kThreadId + 1, &on_error_reply};
+    const std::string record(kKernelPageSize, 'x');
+    const auto append_record = [&] {
+      return files.writes().Write(call, 3, Buffer::CopyFrom(record), {.open_flags = O_APPEND});
+    };
+
+    device.inspector.page_wait = 1;
+    EXPECT_EQ((co_await append_record()).ToErrno(), EINTR);
+    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "oldnew");
+    device.inspector.page_wait.reset();
+    HIVEFS_CO_TRY(co_await append_record());
+    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "oldnew" + record);
+    co_return Status();
+  });
+}
+
+TEST_F(FileUpdaterTest, ReadOfTheLastPageGetsTheBytesOfAThrottledExtension) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_RDWR);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    device.inspector.sleeps_with_pages = true;
+    device.inspector.reader_state.may_be_reading = false;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDWR));
+    const std::string record(kKernelPageSize, 'x');
+    TaskScope writes;
+    writes.Spawn([&]() -> Task<> {
+      std::function<void()> on_error_reply;
+      const WriteFlags flags{.prepare = []() -> Task<Status> {
+        co_await SleepFor(1s);
+        co_return Status();
+      }};
+      const FileCall call{node, file.handle, 0, &on_error_reply};
+      EXPECT_TRUE((co_await files.writes().Write(call, 3, Buffer::CopyFrom(record), flags)).ok());
+    });
+    co_await SleepFor(500ms);
+    std::function<void()> on_error_reply;
+    const FileCall call{node, file.handle, kThreadId, &on_error_reply};
+    const Buffer page =
+        JoinBuffers(HIVEFS_CO_TRY(co_await files.reads().ReadPages(call, GetPageRange(0))));
+    EXPECT_EQ(std::string_view(page.data(), page.size()), "old" + record.substr(3));
     co_return Status();
   });
 }

@@ -180,20 +180,12 @@ TEST_F(PaddedPageReadersTest, ScansNoThreadsForATrackedHandleOrWithoutPadding) {
   EXPECT_EQ(inspector_.scan_count, 0);
 }
 
-// The next three tests show known issues (docs/reference/known-issues.md).
+// The next two tests show known issues (docs/reference/known-issues.md).
 TEST_F(PaddedPageReadersTest, ASpliceWithoutARequestIsExpectedToBeMissedOnATrackedHandle) {
   constexpr pid_t kOpenerId = kThreadId + 1;
   node_.file.SetHandle(kHandle.value, {.is_open = true, .is_tracked = true});
   inspector_.sleeping_ids = {kOpenerId};
   readers_.Add(node_, kHandle, kOpenerId);
-  DropPageAndStartWait();
-  EXPECT_FALSE(IsWaitingAfter(1ms));
-}
-
-TEST_F(PaddedPageReadersTest, AReaderThatSleepsOnTheNextPageIsExpectedToBeMissed) {
-  readers_.AddPageReader(node_, kHandle, kThreadId);
-  node_.file.pages().BeginCachedWrite({kKernelPageSize, kKernelPageSize + 1});
-  inspector_.sleeping_ids = {kThreadId};
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
 }

@@ -69,7 +69,7 @@ class AppendWorkload final : public ProcessWorkload {
   std::string AddRecord(const std::shared_ptr<Change>& change) {
     const uint32_t number = records_.size() + 1;
     const std::string name = fmt::format("record {} of {}", number, path_);
-    Record& record = records_.emplace_back(random_.GenerateBetween(1, 60), change,
+    Record& record = records_.emplace_back(random_.GenerateBetween(1, max_word_count_), change,
                                            RegisterHistory(context_, "the start of " + name),
                                            RegisterHistory(context_, "the end of " + name));
     record.first_word.AddWrite(change, kPresent);
@@ -86,10 +86,16 @@ class AppendWorkload final : public ProcessWorkload {
     std::string bytes;
     // Like `tail -f`, it reads on after the end. A thread pool makes each call in a new thread.
     const bool has_thread_pool = random_.GenerateBool();
-    for (uint64_t end_count = random_.GenerateBetween(1, 4); end_count > 0;) {
+    // Only a call that starts below the size takes the last page, and so can sleep with it.
+    const size_t max_overlap = random_.PickValue<size_t>({0, sizeof(Word), 6000});
+    const bool splices = !has_thread_pool && random_.GenerateBool(0.3);
+    for (uint64_t end_count = random_.GenerateBetween(1, 12); end_count > 0;) {
+      const size_t offset = bytes.size() - std::min(bytes.size(), max_overlap);
       const auto result = std::make_shared<std::string>();
-      const auto read = [file, result, offset = bytes.size()](UserProcess& thread) -> Task<Status> {
-        *result = HIVEFS_CO_TRY(co_await thread.Call(fmt::format("read at {}", offset), ReadFile,
+      // A splice does not ask for the size, so the last call is a read.
+      const auto function = splices && end_count > 1 ? SendFile : ReadFile;
+      const auto read = [file, result, offset, function](UserProcess& thread) -> Task<Status> {
+        *result = HIVEFS_CO_TRY(co_await thread.Call(fmt::format("read at {}", offset), function,
                                                      *file, offset, 64 * kKiB));
         co_return Status();
       };
@@ -98,9 +104,13 @@ class AppendWorkload final : public ProcessWorkload {
       } else {
         HIVEFS_CO_TRY(co_await read(job.process));
       }
-      const std::string& part = *result;
-      bytes += part;
-      if (part.empty()) --end_count;
+      const size_t overlap = std::min(result->size(), bytes.size() - offset);
+      if (bytes.compare(offset, overlap, *result, 0, overlap) != 0) {
+        context_.ReportViolation(
+            "appends", fmt::format("two reads of {} from offset {} on differ", path_, offset));
+      }
+      bytes += result->substr(overlap);
+      if (result->size() == overlap) --end_count;
       co_await SleepBriefly();
     }
     CheckLog(reader, bytes);
@@ -137,6 +147,7 @@ class AppendWorkload final : public ProcessWorkload {
   }
 
   const std::string path_ = directory_ + "/log";
+  const uint64_t max_word_count_ = random_.PickValue<uint64_t>({60, 700});
   std::deque<Record> records_;
 };
 
