@@ -7,6 +7,8 @@ Its owner could create nothing, and everybody could read its files.
 
 **Fix.** From node level 2 on, a change of a root's owner, mode or extended attributes saves the previous ones for all snapshots of the shard. The empty directory shows those. Earlier snapshots have no such record, and show mode 0700.
 
+The mirror invented the same directory. It now copies the recorded one, and each run compares all omitted roots, since their changes leave no version. Below node level 2 it keeps mode 0555, because `mirror verify` would otherwise report each existing copy as different.
+
 **Rejected.**
 
 | Option | Why not |

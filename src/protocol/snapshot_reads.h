@@ -18,7 +18,7 @@ constexpr Method MakeSnapshotReadMethod(std::string_view name, RoleSet roles = k
 
 // In a snapshot, an empty directory that is its own parent replaces the root of an omitted project.
 inline bool IsOmittedProjectRoot(const Inode& inode) {
-  return inode.parent == inode.id && inode.id != kRootInode;
+  return inode.parent == inode.id && inode.id != GetProjectRoot(kRootProject);
 }
 
 struct GetSnapshotInodeRequest {

@@ -22,9 +22,9 @@ def test_store_changes_no_byte_of_a_snapshot_mount_that_root_has_remounted(start
             with contextlib.suppress(OSError):
                 file = stack.enter_context(open(mount.path / "file", "r+b"))
                 stack.enter_context(mmap.mmap(file.fileno(), 0))[:] = b"modified"
-            content = (mount.path / "file").read_bytes()
+            content = run_command("cat", mount.path / "file", check=False).stdout
             with contextlib.suppress(OSError):
                 stack.close()  # The refused writeback can fail the close.
     assert (cluster.get_mount(0) / ".snapshots/first/file").read_bytes() == b"original"
-    with expect_known_issue("a snapshot mount receives no OPEN that it could refuse"):
-        assert content == b"original"
+    with expect_known_issue("a snapshot mount receives no OPEN to refuse", match="modified"):
+        assert content == "original"

@@ -7,6 +7,7 @@ The archives of a release come from:
 import contextlib
 import json
 import os
+import stat
 import sys
 import tempfile
 from pathlib import Path
@@ -94,6 +95,8 @@ def test_archived_coded_pool_and_its_mirror_continue(tmp_path, start_cluster, ve
         source.drain(0)
         assert (source.get_mount(1) / "journaled").read_bytes() == JOURNALED_CONTENT
         expected = json.loads((source.directory / "trees.json").read_text())
+        # The snapshot lacks the permissions of the scratch project, so only root can enter that.
+        expected["trees"][1]["trees/cache"][0] = stat.S_IFDIR | 0o700
         assert describe_pool(source) == expected
         assert run_mirror("verify", mirror, source)["is_equal"]
         for cluster in (source, mirror):

@@ -60,6 +60,21 @@ def test_omitted_root_has_the_permissions_of_each_snapshot(cluster, mounts, flag
     cluster.assert_consistent()
 
 
+def test_mirror_follows_the_permissions_of_a_scratch_root(cluster, mounts, start_cluster):
+    cluster.run_admin("project", "create", "unreachable", "/show/cache/inner", "--scratch")
+    mirror = start_cluster(nodes=1, hosts=0)
+    source_flags = ("--source", cluster.admin_config)
+    root = mounts[0] / "show/cache"
+    for command in (["chown", "2000:2001"], ["chmod", "2770"], ["setfacl", "-m", "u:3000:r-x"]):
+        run_command(*command, root)
+        mirror.run_admin("mirror", "run", *source_flags)
+        assert mirror.query_admin("mirror", "verify", *source_flags)["is_equal"]
+    mirror.run_admin("mirror", "promote")
+    mirror.up(hosts=1)
+    assert read_permissions(mirror.get_mount(0) / "show/cache") == read_permissions(root)
+    mirror.assert_consistent()
+
+
 def test_mount_selects_the_innermost_project_that_has_the_name(cluster, mounts):
     (mounts[0] / "show/later").mkdir()
     cluster.run_admin("snapshot", "create", "monday", "--project", "show", "--project", "cache")

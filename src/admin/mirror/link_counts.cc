@@ -1,6 +1,7 @@
 #include "admin/mirror/link_counts.h"
 
 #include "async/wait.h"
+#include "protocol/snapshot_reads.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -28,11 +29,11 @@ Result<ExpectedInode> MakeExpectedInode(InodeId id, Inode stored, int64_t entry_
                                         const SnapshotLink* directory_link) {
   if (id == kRootInode) entry_count = 1;
   if (entry_count == 0) return ExpectedInode{id};
-  if (!stored.id && directory_link != nullptr) {
-    stored = {.id = id,
-              .attributes = {.mode = S_IFDIR | 0555, .link_count = 2},
-              .parent = directory_link->directory,
-              .name = directory_link->name};
+  if (directory_link != nullptr && (!stored.id || IsOmittedProjectRoot(stored))) {
+    // Below node level 2, the source does not return the root of an omitted project.
+    if (!stored.id) stored = {.id = id, .attributes = {.mode = S_IFDIR | 0555, .link_count = 2}};
+    stored.parent = directory_link->directory;
+    stored.name = directory_link->name;
   }
   // The mirror cannot store a directory's number of entries, from which the next run counts.
   if (!stored.id || (stored.IsDirectory() && entry_count > 1)) {
@@ -81,7 +82,8 @@ Task<Result<std::vector<ExpectedInode>>> LinkChanges::ResolveInodes(PoolTree tre
     const Counts counts = counts_.at(id);
     const int64_t kept_count = GetEntryCount(base) - counts.removed_count;
     const int64_t count = kept_count + counts.added_count;
-    const bool is_omitted_root = !stored.id && directory_link != nullptr && count == 1;
+    const bool is_omitted_root = stored.id ? IsOmittedProjectRoot(stored) && count == 0
+                                           : directory_link != nullptr && count == 1;
     const bool has_hidden_entries = lacks_hosts_ && count < GetEntryCount(stored);
     if (kept_count < 0 ||
         (count != GetEntryCount(stored) && !is_omitted_root && !has_hidden_entries)) {

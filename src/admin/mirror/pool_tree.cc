@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/snapshot_reads.h"
 
 namespace hivefs {
 namespace {
@@ -42,7 +43,9 @@ Task<Result<std::vector<InodeId>>> VerifyLinks(PoolTree tree, ShardId shard,
     ids.erase(std::ranges::unique(ids).begin(), ids.end());
     const std::vector<Inode> directories = HIVEFS_CO_TRY(co_await tree.ReadInodes(ids));
     std::ranges::copy_if(links, std::back_inserter(request.links), [&](const SnapshotLink& link) {
-      return directories[std::ranges::lower_bound(ids, link.directory) - ids.begin()].id.value != 0;
+      const Inode& directory =
+          directories[std::ranges::lower_bound(ids, link.directory) - ids.begin()];
+      return directory.id && !IsOmittedProjectRoot(directory);
     });
     co_return co_await CallForMirror(tree.router, shard, request);
   }

@@ -4,6 +4,19 @@
 #include "protocol/inode_update.h"
 
 namespace hivefs::metadata {
+namespace {
+
+// An omitted root is absent from a snapshot that has not recorded its permissions.
+std::optional<Inode> FindSnapshotInode(Tables& tables, SnapshotId snapshot, InodeId id) {
+  RowVersions& versions = tables.versions();
+  if (!versions.CoversProject(snapshot, ProjectId{id.value}) &&
+      versions.snapshots().at(snapshot).has_root_permissions) {
+    return tables.root_permissions().GetOmittedRoot(snapshot, id);
+  }
+  return versions.FindInode(snapshot, id);
+}
+
+}  // namespace
 
 Task<Result<GetMirrorStateReply>> MirrorService::Handle(GetMirrorStateRequest /*request*/) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
@@ -43,8 +56,15 @@ Task<Result<ChangedRows>> MirrorService::Handle(ListChangedRowsRequest request) 
     co_return comparison.ListAllLinks({kRootProject, request.later}, request.cursor,
                                       /*includes_dangling=*/context_.tables.mirror().has_value());
   }
-  co_return comparison.ListChangedRows(
-      {{kRootProject, request.earlier}, request.later, std::move(request.cursor)});
+  ChangedRows rows =
+      comparison.ListChangedRows({{kRootProject, request.earlier}, request.later, request.cursor});
+  if (!request.cursor.empty()) co_return rows;
+  // A change of an omitted root's permissions leaves no version.
+  for (const ProjectId project :
+       context_.tables.versions().ListOmittedProjects({kRootProject, request.later})) {
+    if (context_.IsLocal(GetProjectRoot(project))) rows.inodes.push_back(GetProjectRoot(project));
+  }
+  co_return rows;
 }
 
 Task<Result<std::vector<Inode>>> MirrorService::Handle(ReadTreeInodesRequest request) {
@@ -60,7 +80,7 @@ Task<Result<std::vector<Inode>>> MirrorService::Handle(ReadTreeInodesRequest req
     if (request.tree == kLiveTree) {
       inode = context_.tables.FindInode(id);
     } else if (request.tree != kEmptyTree) {
-      inode = context_.tables.versions().FindInode({kRootProject, request.tree}, id);
+      inode = FindSnapshotInode(context_.tables, {kRootProject, request.tree}, id);
     }
     xattr_bytes += CountXattrBytes(inodes.emplace_back(std::move(inode).value_or(Inode{})).xattrs);
   }
