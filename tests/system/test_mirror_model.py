@@ -1,6 +1,7 @@
 """Compares a mirror with its source after each of a random sequence of changes and faults."""
 
 import contextlib
+import functools
 import os
 import random
 import subprocess
@@ -85,7 +86,7 @@ class MirrorModel:
             assert process.wait(120) == 0
 
     def split_chunk_shard_during_run(self, pool):
-        pool.wait_until_healthy(ignored_codes=("data_lost", "snapshots_damaged"))
+        pool.wait_until_healthy()
         shard = self.generator.choice(pool.query_admin("shard", "list")["shards"])
         with self.start_run() as process:
             pool.run_admin("shard", "split", shard["id"])
@@ -153,16 +154,25 @@ def test_promoted_mirror_matches_the_model(start_cluster, coded_pool, choose_siz
         **(REPLICATED_OPTIONS if is_source_coded else CODED_OPTIONS),
     )
     model = MirrorModel(source, mirror, seed)
+    lose_entries = (
+        model.lose_mirror_entries if is_source_coded else model.lose_and_repair_source_entries
+    )
+    splits = [
+        functools.partial(model.split_chunk_shard_during_run, pool) for pool in (source, mirror)
+    ]
     events = [
         model.interrupt_runs,
         model.overfill_mirror,
-        model.lose_mirror_entries if is_source_coded else model.lose_and_repair_source_entries,
+        lose_entries,
         lambda: model.restart_node_during_run(source),
         lambda: model.restart_node_during_run(mirror),
-        lambda: model.split_chunk_shard_during_run(source),
-        lambda: model.split_chunk_shard_during_run(mirror),
+        *splits,
     ]
     model.generator.shuffle(events)
+    # A pool refuses splits until an audit has ended its warning `data_lost`.
+    last_index = max(map(events.index, [lose_entries, *splits]))
+    events.remove(lose_entries)
+    events.insert(last_index, lose_entries)
     model.change_files(120)
     model.run_and_compare()
     for event in events:
