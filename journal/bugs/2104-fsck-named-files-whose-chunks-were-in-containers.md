@@ -13,3 +13,5 @@ An independent tester of the operator's tools wrote files while one node was dow
 **Cost.** An audit that misses a chunk after a restart or a loss runs twice, with one read of the record headers in between. Any audit asks each node for its statistics once more. Nodes of release 0.4.0 report no unverified containers, and are not asked to search.
 
 **Tests.** `test_fsck_names_no_file_whose_chunks_are_in_a_container` fails on release 0.4.0. `AuditTest.ReportsAChunkThatIsNotIndexed` expected the bug, since it left the chunk in the containers. It now damages the copies too, and `StoresAnUnindexedChunkThatTheContainersHave` has the former setup.
+
+`DataLossTest.RunningNodeKeepsItsChunksWhenItsIndexYieldsToAnAcceptedLoss` covers the node that keeps running.

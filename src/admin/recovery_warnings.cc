@@ -11,13 +11,18 @@ namespace {
 
 constexpr uint64_t kReplicaOpeningTimeoutMs = 10'000;
 
+// Ids are never reused, so a map that has issued the id of `node` and lacks it has removed it.
+bool IsNodeRemoved(const ShardMap& map, NodeId node) {
+  return node <= map.last_node_id && map.FindNode(node) == nullptr;
+}
+
 // True if a restored voter awaits only voters that have left the shard, and no node has the
 // membership that followed. Any other awaited node is cut off from it, and may have newer entries.
 bool AwaitsLostMembership(const PoolStatus& status, NodeId node, const RaftReplicaStatus& replica) {
   const auto has_left = [&](NodeId awaited) {
+    if (std::ranges::count(replica.voters, awaited) == 0) return false;
     const auto report = status.reports.find(awaited);
-    if (report == status.reports.end() || std::ranges::count(replica.voters, awaited) == 0)
-      return false;
+    if (report == status.reports.end()) return IsNodeRemoved(status.map, awaited);
     const RaftReplicaStatus* other = report->second.FindReplica(replica.shard);
     return other == nullptr || other->voters.empty();  // It can be joining again.
   };
@@ -166,11 +171,16 @@ void CheckRestartWaits(const PoolStatus& status, PoolWarnings& warnings) {
                   "If you cannot, and the disk of {0} is not a restored copy, run `hivefs node "
                   "confirm-disk {0}`.",
                   name);
+    std::erase_if(awaited_nodes, [&](NodeId other) { return IsNodeRemoved(status.map, other); });
+    const std::string remedy =
+        awaited_nodes.empty() ? "It waits only for nodes that have been removed from the pool, so "
+                                "start any other node that is down."
+                              : fmt::format("Start {}.", SummarizeNodes(status.map, awaited_nodes));
     warnings.push_back(
         {"restart_wait", PoolHealth::kDegraded,
          fmt::format("{} has restarted, and counts in no majority until it hears from {}", name,
                      awaited_names),
-         fmt::format("Start {}. {}", awaited_names, alternative)});
+         fmt::format("{} {}", remedy, alternative)});
   }
 }
 

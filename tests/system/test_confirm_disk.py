@@ -186,3 +186,25 @@ def test_fsck_names_no_file_whose_chunks_are_in_a_container(start_cluster):
             assert (cluster.get_mount(1) / path).read_bytes() in (content, b"")
         except OSError as error:
             assert error.errno in (errno.ENOENT, errno.ESTALE)  # The loss includes its inode.
+
+
+def test_added_disk_returns_its_chunks_to_a_node_that_has_lost_all_records(start_cluster, tmp_path):
+    cluster = start_pool(start_cluster, replicas=1, chunk_shards=3)
+    node_directory = cluster.directory / "node-2"
+    added_disk = tmp_path / "added"
+    added_disk.mkdir()
+    cluster.run_admin("disk", "add", "node-2", added_disk)
+    cluster.run_admin("disk", "drain", "node-2", node_directory)
+    contents = write_files(cluster, "kept")
+    cluster.kill("node-2")
+    shutil.rmtree(node_directory)
+    for path in cluster.get_config_path("node-2").parent.glob("**/*.disks"):
+        path.unlink()
+    cluster.start("node-2")
+    confirm_until_available(cluster, ["node-2"])
+    assert cluster.query_admin("fsck", check=False)["damaged_paths"]
+    cluster.run_admin("disk", "add", "node-2", added_disk, check=False)
+    cluster.kill("node-2")
+    cluster.start("node-2")
+    assert cluster.query_admin("fsck", check=False)["damaged_paths"] == []
+    assert_contents(cluster, contents)

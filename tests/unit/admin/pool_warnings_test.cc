@@ -90,6 +90,24 @@ TEST_F(PoolWarningsTest, RestoredVoterThatAwaitsALostMembershipHasLostItsMajorit
   EXPECT_EQ(FindWarning("majority_lost").code, "");
 }
 
+TEST_F(PoolWarningsTest, RestoredVoterThatAwaitsARemovedNodeHasLostItsMajority) {
+  const ShardInfo& shard = status_.map.metadata_shards.front();
+  const NodeId removed_node{++status_.map.last_node_id.value};
+  RaftReplicaStatus& replica = *std::ranges::find(GetReport(shard.nodes[0].value).replicas,
+                                                  shard.id, &RaftReplicaStatus::shard);
+  status_.leaderless_shards = {shard.id};
+  for (auto& [node, report] : status_.reports) report.uptime_ms = 60'000;
+  replica.has_restored_disk = true;
+  replica.voters.push_back(removed_node);
+  replica.awaited_nodes = {removed_node};
+  EXPECT_THAT(FindWarning("majority_lost").message,
+              testing::EndsWith(": " + status_.map.GetNodeName(shard.nodes[0])));
+  EXPECT_THAT(FindWarning("restart_wait").action, HasSubstr("removed from the pool"));
+  --status_.map.last_node_id.value;  // The node has joined after this map, and can be started.
+  EXPECT_EQ(FindWarning("majority_lost").code, "");
+  EXPECT_THAT(FindWarning("restart_wait").action, testing::StartsWith("Start "));
+}
+
 TEST_F(PoolWarningsTest, GcErrorDegradesHealthAndEndsTheAdviceToRunGc) {
   GetReport(1).chunks.available_bytes = kMiB;
   EXPECT_THAT(FindWarning("low_space").action, HasSubstr("hivefs gc"));

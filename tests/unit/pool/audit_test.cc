@@ -189,6 +189,15 @@ TEST_F(AuditTest, StoresAnUnindexedChunkThatTheContainersHave) {
   EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 0, 0}));
 }
 
+TEST_F(AuditTest, LeavesAnUnindexedChunkUncheckedWhileANodeCannotSearchItsContainers) {
+  for (const size_t index : {0, 1}) DamageCopy(index, chunk_);
+  PlantIndexEntry(ChunkIndexEntry{0, 1});
+  nodes_[2]->Kill();
+  EXPECT_EQ(CountProblems(/*unchecked_count=*/1)[0], 0);
+  EXPECT_TRUE(audit_.damaged_files.empty());
+  EXPECT_EQ(audit_.unreachable_files, std::vector{inode_});
+}
+
 TEST_F(AuditTest, ReportsACorruptReplica) {
   DamageCopy(0, chunk_);
   EXPECT_EQ(CountProblems(), (Counts{0, 1, 1, 0, 0, 0}));

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
@@ -166,6 +168,34 @@ TEST_P(DataLossTest, UnfinishedRecountFreesNoContainer) {
   simulator_.RunFor(20s);
   ASSERT_OK(CollectGarbage());
   ExpectFile("/file", content);
+}
+
+// The node is cut off and never restarts, so it had no unverified container before the loss.
+TEST_P(DataLossTest, RunningNodeKeepsItsChunksWhenItsIndexYieldsToAnAcceptedLoss) {
+  StartCluster({.node_count = 6, .metadata_shard_count = 1, .chunk_shard_count = 4});
+  const std::string content = random_.GenerateBytes(2 * kMiB);
+  WriteFile("/file", content);
+  ASSERT_OK(CollectGarbage());
+  const auto shard = std::ranges::find_if(map_.chunk_shards, [&](const ShardInfo& info) {
+    // The metadata must survive.
+    return !std::ranges::is_permutation(info.nodes, map_.metadata_shards.front().nodes);
+  });
+  ASSERT_NE(shard, map_.chunk_shards.end());
+  const std::vector<NodeId>& voters = shard->nodes;
+  simulator_.fabric().Isolate(GetNode(voters.front()).name());
+  for (const NodeId node : voters | std::views::drop(1)) {
+    GetNode(node).process().Kill();
+    GetNode(node).process().disk().Wipe();
+    GetNode(node).Start();
+  }
+  simulator_.RunFor(10s);
+  for (const NodeId node : voters | std::views::drop(1)) AcceptDataLoss(node);
+  simulator_.RunFor(20s);
+  simulator_.fabric().HealAll();
+  simulator_.RunFor(60s);
+  ASSERT_OK(CollectGarbage());
+  ExpectFile("/file", content);
+  ExpectCleanAudit();
 }
 
 TEST_P(DataLossTest, ChildrenAdoptTheRecordsOfTheirParentAfterTheStoreIsLost) {
