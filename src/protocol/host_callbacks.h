@@ -33,6 +33,15 @@ struct RecallRequest {
   bool for_append = false;  // It needs it for a descriptor that only appends.
 };
 
+// Asks a node (ShardId 0) to send `recall` over its own connection to the host of `journal`.
+struct ForwardRecallRequest {
+  static constexpr Method kMethod{.name = "rpc.ForwardRecall", .min_level = kLevel2};
+  using Reply = RecallReply;
+
+  JournalId journal;
+  RecallRequest recall;
+};
+
 // The host replies once neither it nor its kernel can use anything cached for `groups`. Without a
 // reply, the shard waits for the lease to expire.
 struct InvalidateRequest {

@@ -21,6 +21,8 @@ constexpr size_t kMaxHelloPayloadSize = 4 * kKiB;
 // The memory limits do not refuse a small frame that starts no handler.
 constexpr size_t kMaxExemptPayloadSize = 4 * kKiB;
 constexpr size_t kMaxQueuedReplyByteCount = 64 * kMiB;
+// Marks a progress frame as a probe, whose sender is receiving nothing. Before 0.4.1 it is ignored.
+constexpr uint32_t kProbeMethodId = 1;
 
 Task<Result<std::unique_ptr<Stream>>> ConnectAt(TimePoint start_time, Network* network,
                                                 std::string address) {
@@ -182,7 +184,13 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
 Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   stream_ = HIVEFS_CO_TRY(co_await open_stream);
   peer_ = stream_->GetPeerIdentity();
-  RpcFrameReader reader(*stream_, [this] { HandleReceivedBytes(); });
+  // The bytes of a header count only once the header is known not to be a probe.
+  bool is_reading_header = false;
+  bool has_uncounted_bytes = false;
+  RpcFrameReader reader(*stream_, [&] {
+    has_uncounted_bytes = is_reading_header;
+    if (!is_reading_header) HandleReceivedBytes();
+  });
   HIVEFS_CO_TRY(co_await ExchangeHellos(reader));
   memory_account_ = std::make_shared<RpcMemoryAccount>(observer_->GetMemoryBudget(peer_));
   is_established_ = true;
@@ -190,7 +198,15 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   if (!is_outgoing_) tasks_->Spawn(RunUntilFailure(RunWriter()));
   hello_wait_interrupted_.NotifyAll();
   while (!is_closed_) {
+    is_reading_header = true;
     const RpcFrameHeader header = HIVEFS_CO_TRY(co_await reader.ReadHeader(kMaxRpcPayloadSize));
+    is_reading_header = false;
+    if (header.type == RpcFrameType::kProgress && header.method_id == kProbeMethodId) {
+      // If only our direction is cut, probes keep arriving while this ping stays unanswered.
+      SendPing();
+    } else if (std::exchange(has_uncounted_bytes, false)) {
+      HandleReceivedBytes();
+    }
     const bool is_exempt = !header.IsRequest() && header.payload_size <= kMaxExemptPayloadSize;
     const Status capacity =
         is_exempt ? Status() : memory_account_->CheckCapacity(header.payload_size);
@@ -409,7 +425,7 @@ void RpcConnection::SendProbe() {
   if (!is_established_) {
     hello_wait_interrupted_.NotifyAll();
   } else if (!is_writing_) {
-    send_queue_.PushReply({{.type = RpcFrameType::kProgress}});
+    send_queue_.PushReply({{.type = RpcFrameType::kProgress, .method_id = kProbeMethodId}});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "protocol/host_callbacks.h"
 
 namespace hivefs {
 namespace {
@@ -36,6 +37,10 @@ RpcRouteMonitor::RpcRouteMonitor(RpcEndpoint& endpoint, RpcConnectionTable& conn
   registrations_.push_back(endpoint.Serve<OfferRelayRequest>(
       {}, [this](const Identity& /*caller*/, OfferRelayRequest request) {
         return OfferRelay(std::move(request.address));
+      }));
+  registrations_.push_back(endpoint.Serve<ForwardRecallRequest>(
+      {}, [this](const Identity& /*caller*/, ForwardRecallRequest request) {
+        return endpoint_.Call(request.journal, {}, request.recall);
       }));
   connections_.SetFailureCallback([this](const std::string& address) {
     std::ignore = tasks_.Submit([this, address] { return MonitorRoute(address); });

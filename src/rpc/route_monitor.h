@@ -10,6 +10,7 @@ namespace hivefs {
 // link works again (journal/decisions/113-relays.md). It belongs to the main loop.
 //
 // A relay is first asked over an existing connection, so a failed node causes no handshake.
+// Only a host can open its connections, so a node also forwards the recalls of other nodes.
 class RpcRouteMonitor {
  public:
   RpcRouteMonitor(RpcEndpoint& endpoint, RpcConnectionTable& connections);

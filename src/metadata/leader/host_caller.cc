@@ -8,8 +8,22 @@ constexpr Duration kOutOfSpaceTimeout = 1s;
 constexpr Duration kMinRecallInterval = 2ms;
 // Longer than kRecallReplyTimeout, so that a host that answers in time costs no read barrier.
 constexpr Duration kLinkCheckInterval = 450ms;
+constexpr Duration kForwardRetryDelay = 400ms;
 
 }  // namespace
+
+Task<> HostCaller::ForwardRecall(ForwardRecallRequest request, Duration delay,
+                                 TimePoint retry_deadline,
+                                 Promise<std::optional<RecallReply>> outcome) {
+  co_await SleepFor(delay);
+  const auto map = context_.router.GetShardMap();
+  std::vector<Task<>> calls;
+  calls.reserve(map->nodes.size());
+  for (const NodeInfo& node : map->nodes) {
+    calls.push_back(RepeatCall(node.address, request, kForwardRetryDelay, retry_deadline, outcome));
+  }
+  co_await AwaitAll(std::move(calls));
+}
 
 // A congested link or a stall of this node delays a live host's reply, and a read must not then
 // return the committed version. The followers' replies to a read barrier have the same delay.

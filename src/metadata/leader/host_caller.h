@@ -29,6 +29,8 @@ class HostCaller {
 
   // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
   // Returns nullopt if it is silent. `reader` is the host whose read awaits the outcome, if any.
+  // A recall that gets no direct reply is also sent through every node, so that an owner counts as
+  // silent only if no node reaches it.
   template <typename Request>
   Task<std::optional<typename Request::Reply>> Call(JournalId journal, Request request,
                                                     Duration timeout,
@@ -45,13 +47,16 @@ class HostCaller {
           reader);
       outcome.SetValue(std::nullopt);
     });
+    const TimePoint retry_deadline = was_silent ? earliest_deadline : kNoDeadline;
     scope.Spawn([&]() -> Task<> {
-      while (true) {
-        auto reply = co_await context_.router.GetEndpoint().Call(journal, {}, request);
-        if (reply.ok()) co_return outcome.SetValue(*std::move(reply));
-        if (was_silent && GetTime() >= earliest_deadline) co_return outcome.SetValue(std::nullopt);
-        co_await SleepFor(kRetryDelay);
+      std::vector<Task<>> routes;
+      routes.push_back(RepeatCall(journal, request, kRetryDelay, retry_deadline, outcome));
+      if constexpr (std::is_same_v<Request, RecallRequest>) {
+        routes.push_back(ForwardRecall({journal, request}, was_silent ? 0s : kRecallReplyTimeout,
+                                       retry_deadline, outcome));
       }
+      co_await AwaitAll(std::move(routes));
+      outcome.SetValue(std::nullopt);
     });
     auto reply = co_await outcome.GetFuture();
     if (reply) {
@@ -72,6 +77,21 @@ class HostCaller {
   static constexpr Duration kProbeTimeout = 2 * kRecallReplyTimeout;
   static constexpr Duration kRetryDelay = 50ms;
 
+  // Sets `outcome` to the first reply. Returns without one if a call fails after `retry_deadline`.
+  template <typename Request>
+  Task<> RepeatCall(Destination destination, Request request, Duration retry_delay,
+                    TimePoint retry_deadline,
+                    Promise<std::optional<typename Request::Reply>> outcome) {
+    while (true) {
+      auto reply = co_await context_.router.GetEndpoint().Call(destination, {}, request);
+      if (reply.ok()) co_return outcome.SetValue(*std::move(reply));
+      if (GetTime() >= retry_deadline) co_return;
+      co_await SleepFor(retry_delay);
+    }
+  }
+  // After `delay`, runs RepeatCall for each node.
+  Task<> ForwardRecall(ForwardRecallRequest request, Duration delay, TimePoint retry_deadline,
+                       Promise<std::optional<RecallReply>> outcome);
   // Waits for `duration`, not counting the time in which this node's own messages are delayed.
   Task<> WaitWhileConnected(Duration duration, JournalId reader);
   // Returns once the host has replied, or has no connection.

@@ -310,6 +310,13 @@ TEST_F(RelayTest, CarriesCallsBothWaysUntilTheLinkHeals) {
   }
 }
 
+TEST_F(RelayTest, BypassesAOneWayCutAlthoughProbesArrive) {
+  simulator_.fabric().BlockLink("host", "node");
+  EXPECT_FALSE(CallHost().ok());
+  simulator_.RunFor(2s);
+  EXPECT_OK(CallHost());
+}
+
 TEST_F(RelayTest, FailedNodeCostsLittleTraffic) {
   node_.CutPower();
   EXPECT_FALSE(CallNode().ok());
