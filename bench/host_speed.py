@@ -168,6 +168,30 @@ def measure_untar(benchmark: Benchmark, name: str, overwrites: bool) -> Report:
     return report
 
 
+def measure_parallel_untar(benchmark: Benchmark, name: str) -> Report:
+    """The trees of one host go to random metadata shards."""
+    file_count = 2 * benchmark.options.file_count
+    trees = [Tree(benchmark, f"{name}-{index}", file_count) for index in range(4)]
+
+    def work() -> int:
+        with concurrent.futures.ThreadPoolExecutor(len(trees)) as pool:
+            list(pool.map(Tree.unpack_archive, trees, [tree.copy for tree in trees]))
+        return sum(len(tree.contents) for tree in trees)
+
+    report = benchmark.measure_work(work)
+    for tree in trees:
+        tree.verify_copy()
+    return report
+
+
+def measure_removal(benchmark: Benchmark, name: str) -> Report:
+    tree = Tree(benchmark, name, 4 * benchmark.options.file_count)
+    tree.make_existing_copy()
+    report = benchmark.measure_command(tree, "rm", "-r", tree.copy)
+    require(not tree.remote_copy.exists(), f"{tree.remote_copy} remains")
+    return report
+
+
 ROWS: dict[str, Callable[[Benchmark, str], Report]] = {
     "publish-1": functools.partial(measure_publishing, size=4096, writer_count=1),
     "publish-4": functools.partial(measure_publishing, size=4096, writer_count=4),
@@ -177,6 +201,8 @@ ROWS: dict[str, Callable[[Benchmark, str], Report]] = {
     "chown": measure_chown,
     "untar": functools.partial(measure_untar, overwrites=False),
     "untar-existing": functools.partial(measure_untar, overwrites=True),
+    "untar-4": measure_parallel_untar,
+    "rm": measure_removal,
 }
 
 

@@ -111,6 +111,7 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
   }
   operation.xattrs.push_back(std::move(change));
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, std::move(operation), caller.interrupt));
+  if (target->is_acquired_ahead) host.names.order.RecordDeferredChanges(inode);
   co_return Status();
 }
 

@@ -508,6 +508,13 @@ def build_repeated_entries(names):
     return [make_call("read_directory", 0, 0, details={"repeated_names": names})]
 
 
+@plant_violation("name order", ["0", "1"], ["0"], None)
+def build_marked_sequence(names):
+    yield from (make_call("change_sequence", 0, begin, "job") for begin in range(3))
+    details = {"names": names, "expected_names": ["0", "1"]}
+    yield make_call("read_sequence", 1, 3, "job", details=details)
+
+
 @plant_violation("inode numbers", 8, 7)
 def build_replaced_inode(inode):
     yield from make_overwrite()

@@ -44,10 +44,7 @@ ShardPipeline::ShardPipeline(ShardId id, const MountId& mount, ShardRouter& rout
 void ShardPipeline::LoadRecoveredRecords(std::vector<PendingRecord> records) {
   HIVEFS_CHECK(!is_registered_);
   for (PendingRecord& record : records) {
-    // A directory's first ownership is that of its creation.
-    if (record.payload.record.generation > 1 && !ListEntryChanges(record.payload).empty()) {
-      inherited_awaited_record_ = record.GetSequence();
-    }
+    if (!ListEntryChanges(record.payload).empty()) inherited_awaited_record_ = record.GetSequence();
     AcceptChange(record.byte_count);
     EnqueueRecord(std::move(record));
   }

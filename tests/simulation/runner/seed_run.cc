@@ -165,6 +165,7 @@ class SeedRun {
         {"removal", CreateRemovalWorkload, 0.15},
         {"rewrite", CreateRewriteWorkload, 0.15},
         {"conflict", CreateNameConflictWorkload, 0.25},
+        {"sequence", CreateNameSequenceWorkload, 0.15},
         {"open-rename", CreateOpenRenameWorkload, has_large_chunks ? 0 : 0.2},
         {"lock", CreateLockWorkload, 0.15},
         {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};

@@ -153,6 +153,8 @@ std::unique_ptr<Workload> CreateFrameWorkload(WorkloadContext& context, std::str
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateNameConflictWorkload(WorkloadContext& context,
                                                      std::string directory);
+std::unique_ptr<Workload> CreateNameSequenceWorkload(WorkloadContext& context,
+                                                     std::string directory);
 std::unique_ptr<Workload> CreateOpenRenameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRemovalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRewriteWorkload(WorkloadContext& context, std::string directory);

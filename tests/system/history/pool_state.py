@@ -50,7 +50,7 @@ class PoolInspector:
         for path in list((self._mount / "images").iterdir()):
             path.with_suffix(".copy").write_bytes(path.read_bytes())
         # The recount takes one command for each file.
-        for name in ("archives", "frames", "jobs"):
+        for name in ("archives", "frames", "jobs", "sequences"):
             self._remove_tree(self._mount / name)
         self._record_state()
         for path in self._mount.iterdir():

@@ -146,6 +146,87 @@ TEST_P(NameOrderTest, TheOrderHoldsUntilARestartedHostHasRegistered) {
   EXPECT_FALSE(IsVisible("/part"));
 }
 
+// The host owns each new directory, which is on a random shard.
+class NewDirectoryOrderTest : public NameOrderTest {
+ protected:
+  NewDirectoryOrderTest() {
+    for (const char* path : {"/parts", "/markers"}) {
+      RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory(path); });
+    }
+    // The upload of this file delays the later records of its shard.
+    WriteFile("/parts/data", random_.GenerateBytes(64 * kKiB));
+  }
+
+  Task<Status> MakeSymlink(SimulatedMount& mount, std::string directory, std::string name) {
+    const InodeId parent = HIVEFS_CO_TRY(co_await mount.ResolvePath(directory)).inode;
+    co_return (co_await mount.filesystem().MakeSymlink({}, parent, name, "target")).status();
+  }
+};
+
+TEST_P(NewDirectoryOrderTest, AManifestFollowsARenamedPart) {
+  PublishFile("/parts/part");
+  RenamePath(far_ + "/manifest", far_ + "/complete");
+  CutWriterPower();
+  EXPECT_TRUE(IsVisible(far_ + "/complete"));
+  ExpectPublished("/parts/part");
+}
+
+TEST_P(NewDirectoryOrderTest, ARecordInAnotherNewDirectoryFollowsASymlink) {
+  RunOnHost(0, [&](auto& mount) { return MakeSymlink(mount, "/parts", "link"); });
+  RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory("/markers/done"); });
+  simulator_.RunFor(40ms);
+  CutWriterPower();
+  EXPECT_TRUE(!IsVisible("/markers/done") || IsVisible("/parts/link"));
+}
+
+TEST_P(NewDirectoryOrderTest, TheOrderOutlastsARestart) {
+  RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory("/parts/part"); });
+  RestartAfterPowerCut(0);
+  RunOnHost(0, [&](auto& mount) { return mount.Remove("/running"); });
+  CutWriterPower();
+  EXPECT_TRUE(IsVisible("/parts/part"));
+}
+
+TEST_P(NewDirectoryOrderTest, ProgramsOnTwoShardsNeedNoCommitForEachChange) {
+  constexpr int kChangeCount = 400;
+  simulator_.fabric().latency() = {.minimum = 5ms, .maximum = 5ms};
+  std::vector<Task<Status>> programs;
+  for (const char* directory : {"/parts", "/markers"}) {
+    const auto program = [this, directory](SimulatedMount& mount) -> Task<Status> {
+      for (int index = 0; index < kChangeCount; ++index) {
+        HIVEFS_CO_TRY(co_await MakeSymlink(mount, directory, std::to_string(index)));
+        co_await SleepFor(100us);
+      }
+      co_return Status();
+    };
+    programs.push_back(cluster_.hosts()[0].RunApplication(program));
+  }
+  const Duration start_time = simulator_.scheduler().elapsed_time();
+  EXPECT_OK(Await(AwaitAllOk(std::move(programs))));
+  // A commit takes two round trips.
+  EXPECT_LT((simulator_.scheduler().elapsed_time() - start_time) / 1ms, kChangeCount * 20 / 2);
+}
+
+TEST_P(NameOrderTest, AMarkerFollowsARunOfRemovals) {
+  RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory("/old"); });
+  for (int index = 0; index < 60; ++index) WriteFile(fmt::format("/old/{}", index), "");
+  DrainHost(0);
+  simulator_.RunFor(5s);
+  const auto entries = RunOnHost(0, [&](auto& mount) -> Task<Result<std::vector<ListedEntry>>> {
+    const InodeId directory = HIVEFS_CO_TRY(co_await mount.ResolvePath("/old")).inode;
+    co_return co_await mount.filesystem().ReadDirectory(directory, 0, 100, true);
+  });
+  for (const ListedEntry& entry : entries) {
+    if (entry.name.starts_with('.')) continue;
+    RunOnHost(0, [&](auto& mount) { return mount.Remove("/old/" + entry.name); });
+  }
+  RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory(far_ + "/cleared"); });
+  CutWriterPower();
+  EXPECT_TRUE(IsVisible(far_ + "/cleared"));
+  for (int index = 0; index < 60; ++index) EXPECT_FALSE(IsVisible(fmt::format("/old/{}", index)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NewDirectoryOrderTest, testing::Range<uint64_t>(0, 8));
 INSTANTIATE_TEST_SUITE_P(Seeds, NameOrderTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace

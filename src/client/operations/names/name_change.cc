@@ -32,13 +32,13 @@ Status RecheckRecord(const PermissionCheck& check, const Operation& operation,
   return replaced ? RecheckLink(check, replaced->state, new_parent->id(), {}) : Status();
 }
 
-// True if other hosts see the entry that `operation` adds only after a record on its shard.
-bool AddsHiddenEntry(const Operation& operation) {
+// Returns the record until whose commit the hive hides the entry that `operation` adds, or {0, 0}.
+Sequence GetRecordOfHiddenEntry(const Operation& operation) {
   if (const auto* create = std::get_if<CreateOperation>(&operation)) {
-    return create->earlier_record.has_value();
+    return create->earlier_record.value_or(Sequence{});
   }
   const auto* rename = std::get_if<RenameOperation>(&operation);
-  return rename != nullptr && rename->incomplete_file;
+  return rename != nullptr && rename->incomplete_file ? rename->last_record.sequence : Sequence{};
 }
 
 // The hive refuses such a change too, but a record is confirmed before the hive sees it.
@@ -177,7 +177,8 @@ Task<Result<bool>> NameChange::TryAppendParentRecord(SetAttributesOperation oper
 Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticipants participants,
                                                std::optional<PermissionCheck> permission_check) {
   if (!CanJournal(participants)) co_return false;
-  HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/true));
+  const bool changes_names = !std::holds_alternative<SetAttributesOperation>(operation);
+  if (changes_names) HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/true));
   const HostInodePointer& parent = participants.parent;
   const std::vector<HostInodePointer> inodes = participants.ListInodes();
   const TimePoint start_time = GetTime();
@@ -197,9 +198,7 @@ Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticip
       host_.pipeline->Append(std::move(reservation), std::move(operation),
                              parent->state.owner.generation, targets.ListInodeIds());
   for (const HostInodePointer& inode : inodes) inode->last_name_sequence = sequence;
-  if (participants.IsAnyAcquiredAhead()) {
-    context_.order.RecordDeferredChange(GetParentShard(), sequence);
-  }
+  if (changes_names) context_.order.RecordDeferredChange(GetParentShard(), sequence);
   // A program that fills a subdirectory returns to its ancestors, so those are not idle.
   for (HostInodePointer ancestor = host_.inodes.Find(parent->state.parent);
        ancestor && ancestor->IsOwned() && ancestor->last_change_time < start_time;
@@ -211,6 +210,10 @@ Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticip
 
 Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order order) {
   HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/false));
+  // A request without a reply may have taken effect too.
+  if (const Sequence record = GetRecordOfHiddenEntry(operation); record != Sequence{}) {
+    context_.order.RecordHiddenEntry(GetParentShard(), record);
+  }
   const std::vector<HostInodePointer> inodes = participants_.ListInodes();
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
     const HostInodePointer parent = host_.inodes.Find(change.directory);
@@ -256,10 +259,12 @@ Task<Status> NameChange::WaitForDeferredChanges(const Operation& operation, bool
   const bool is_removal = std::holds_alternative<UnlinkOperation>(operation);
   if (is_removal && host_.pipeline->IsPoolFull()) co_return Status();
   std::optional<ShardId> ordered_shard;
-  if (is_record || AddsHiddenEntry(operation)) ordered_shard = GetParentShard();
+  if (GetRecordOfHiddenEntry(operation) != Sequence{}) ordered_shard = GetParentShard();
   const auto waiter = participants_.IsAnyAcquiredAhead() ? NameOrder::Waiter::kDeferring
                                                          : NameOrder::Waiter::kOther;
-  const Status status = co_await context_.order.WaitForDeferredChanges(ordered_shard, waiter);
+  Task<Status> wait = is_record ? context_.order.WaitForTimeSlice(GetParentShard(), waiter)
+                                : context_.order.WaitForDeferredChanges(ordered_shard, waiter);
+  const Status status = co_await wait;
   co_return is_removal&& status.ToErrno() == ENOSPC ? Status() : status;
 }
 

@@ -2,7 +2,7 @@
 
 // The steps that all changes of names share. A change is a journal record if the host owns every
 // inode that it changes, all on one shard, and it certainly succeeds. Any other change is a request
-// to the hive, which decides its outcome.
+// to the hive, which decides its outcome. Both kinds become visible in the order of NameOrder.
 
 #include <vector>
 
@@ -33,7 +33,7 @@ struct NameParticipants {
   // These omit the absent inodes, and keep the order of the fields.
   std::vector<HostInodePointer> ListInodes() const;
   std::vector<InodeId> ListInodeIds() const;
-  // A record of these replaces a request, so it is a deferred change for NameOrder.
+  // A record of these replaces a request, so NameOrder::MayDefer can forbid it.
   bool IsAnyAcquiredAhead() const;
 };
 

@@ -1,5 +1,7 @@
 #include "client/operations/names/name_order.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "async/wait.h"
 #include "client/push/push_session.h"
 
@@ -9,6 +11,7 @@ namespace {
 // Waiters then spend at most a fifth of their time on deferred changes.
 constexpr int kDeferralPauseFactor = 4;
 constexpr Duration kMaxDeferralPause = 10s;
+constexpr Duration kMaxTimeSlice = 100ms;
 // The shard rewrites the list of a journal's incomplete entries with each new one.
 constexpr size_t kChangeCountPerPush = 64;
 
@@ -35,7 +38,13 @@ void NameOrder::RecordDeferredChange(ShardId shard, Sequence sequence) {
   RemoveVisibleChanges();
   DeferredChanges& changes = deferred_changes_[shard];
   changes.last_record = std::max(changes.last_record, sequence);
-  if (++changes.count % kChangeCountPerPush == 0) GetShard(shard).ExpediteChunks();
+}
+
+void NameOrder::RecordHiddenEntry(ShardId shard, Sequence sequence) {
+  RecordDeferredChange(shard, sequence);
+  if (++deferred_changes_[shard].hidden_entry_count % kChangeCountPerPush == 0) {
+    GetShard(shard).ExpediteChunks();
+  }
 }
 
 void NameOrder::RecordDeferredChanges(InodeId inode) {
@@ -66,6 +75,34 @@ Task<Status> NameOrder::WaitForDeferredChanges(std::optional<ShardId> ordered_sh
         GetTime() + std::min(kDeferralPauseFactor * (GetTime() - start_time), kMaxDeferralPause));
   }
   co_return status;
+}
+
+Task<Status> NameOrder::WaitForTimeSlice(ShardId shard, Waiter waiter) {
+  while (is_switching_shard_ && (shard != time_slice_shard_ || GetTime() >= time_slice_end_)) {
+    co_await shard_switched_.Wait();
+  }
+  if (!HasDeferredChangesOutside(shard)) co_return Status();
+  if (is_switching_shard_) co_return co_await WaitForDeferredChanges(shard, waiter);
+  is_switching_shard_ = true;
+  const absl::Cleanup end_switch = [this] {
+    is_switching_shard_ = false;
+    shard_switched_.NotifyAll();
+  };
+  // The current time slice ends early if its shard gets no record during one commit.
+  TimePoint start_time;
+  do {
+    start_time = GetTime();
+    HIVEFS_CO_TRY(co_await WaitForDeferredChanges(shard, waiter));
+  } while (start_time < time_slice_end_ && HasDeferredChangesOutside(shard));
+  time_slice_shard_ = shard;
+  time_slice_end_ =
+      GetTime() + std::min(kDeferralPauseFactor * (GetTime() - start_time), kMaxTimeSlice);
+  co_return Status();
+}
+
+bool NameOrder::HasDeferredChangesOutside(ShardId shard) {
+  RemoveVisibleChanges();
+  return deferred_changes_.size() > deferred_changes_.count(shard);
 }
 
 ShardPipeline& NameOrder::GetShard(ShardId id) const { return pipeline_.session().shards().at(id); }

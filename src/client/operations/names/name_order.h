@@ -8,9 +8,10 @@
 
 namespace hivefs {
 
-// A change of names is deferred if it returns before other hosts can see it without this one: an
-// early rename, or a record on an inode that was acquired ahead. If this host fails, no later
-// change of names may be visible without it. For example, a manifest must not name a hidden file.
+// A change of names is deferred if it returns before other hosts can see it without this one: every
+// record that changes a name, and every request that adds a hidden entry. If this host fails, no
+// later change of names may be visible without it. For example, a manifest must not name a hidden
+// file. NameChange, through which all changes of names pass, registers them and waits for them.
 //
 // A shard commits a host's records in order. So a later record on that shard needs no wait, and
 // neither does an entry that stays hidden until a later record. Any other change waits.
@@ -30,6 +31,8 @@ class NameOrder {
   bool MayDefer() const { return GetTime() >= next_deferral_time_ && !pipeline_.IsPoolFull(); }
   // A change on `shard` becomes visible when the record `sequence` commits.
   void RecordDeferredChange(ShardId shard, Sequence sequence);
+  // Like RecordDeferredChange, for an entry that the hive hides until `sequence` commits.
+  void RecordHiddenEntry(ShardId shard, Sequence sequence);
   // The uncommitted records of `inode` are deferred changes.
   void RecordDeferredChanges(InodeId inode);
   // Returns the last uncommitted record of a deferred change on `shard`, or {0, 0}.
@@ -37,21 +40,29 @@ class NameOrder {
   // Waits until the deferred changes so far are visible, except for those on `ordered_shard`.
   // Fails as RecordPipeline::AwaitUnlessOutOfSpace does.
   Task<Status> WaitForDeferredChanges(std::optional<ShardId> ordered_shard, Waiter waiter);
+  // WaitForDeferredChanges for a record on `shard`. Programs that append records on different
+  // shards would otherwise alternate, with one commit for each record. So each gets a time slice.
+  Task<Status> WaitForTimeSlice(ShardId shard, Waiter waiter);
 
  private:
   struct DeferredChanges {
     Sequence last_record;
-    size_t count = 0;
+    size_t hidden_entry_count = 0;
   };
 
   ShardPipeline& GetShard(ShardId id) const;
   void RemoveVisibleChanges();
+  bool HasDeferredChangesOutside(ShardId shard);
 
   ShardRouter& router_;
   RecordPipeline& pipeline_;
   MountId mount_;  // Of `deferred_changes_`.
   std::map<ShardId, DeferredChanges> deferred_changes_;
   TimePoint next_deferral_time_;
+  ShardId time_slice_shard_;
+  TimePoint time_slice_end_;
+  bool is_switching_shard_ = false;  // A record is waiting for the next time slice.
+  Notifier shard_switched_;
   size_t unregistered_shard_count_ = 0;
   Notifier registered_;
   TaskScope scope_;

@@ -58,8 +58,7 @@ Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
     co_return false;
   }
   const std::shared_ptr<FileContent> content = source->content;
-  const ShardId shard = change.GetParentShard();
-  const Sequence awaited_record = change.order().GetAwaitedRecord(shard);
+  const Sequence awaited_record = change.order().GetAwaitedRecord(change.GetParentShard());
   if (content->GetUncommittedSequence() < awaited_record) AddOrderingRecord(*source);
   HIVEFS_CO_TRY(co_await content->Flush());
   // The hive unlinks the file if a crash loses this record. Writes append later ones meanwhile.
@@ -72,7 +71,6 @@ Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
   operation.last_record = {host.mount.journal, last_sequence};
-  change.order().RecordDeferredChange(shard, last_sequence);
   const Status status = (co_await change.SendRequest(operation)).status();
   if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
   co_return status.ok();

@@ -16,6 +16,7 @@ CHECKS = (
     results.check_published_files,
     results.check_listings,
     results.check_directory_moves,
+    results.check_name_order,
     results.check_inode_numbers,
     salvage.check_salvages,
     availability.check_errors,

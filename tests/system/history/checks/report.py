@@ -12,7 +12,7 @@ PROMISES = (
     *("exclusive writes", "exclusive creation", "lock exclusion", "lock visibility"),
     *("inode numbers", "no spurious errors", "progress", "offline writes", "killed callers"),
     *("exact counts", "exact replicas", "space reclamation", "deduplication"),
-    *("open descriptors", "directory moves", "salvage", "eviction", "full pool"),
+    *("open descriptors", "directory moves", "salvage", "eviction", "full pool", "name order"),
 )
 
 Violation = namedtuple("Violation", "promise description operations")

@@ -11,6 +11,7 @@ from history.workloads.moves import DirectoryMover
 from history.workloads.names import NameReader, NameWriter
 from history.workloads.publication import PublicationReader, Publisher
 from history.workloads.rewrites import RewriteReader, Rewriter
+from history.workloads.sequences import SequenceReader, SequenceWriter
 from history.workloads.streams import StreamReader, StreamWriter
 from history.workloads.trees import TreeBuilder, TreeScanner
 
@@ -28,4 +29,5 @@ WORKLOADS = (
     *(StreamWriter, StreamReader),
     *(TreeBuilder, TreeScanner),
     *(JobKiller, *JOB_RESTARTERS),
+    *(SequenceWriter, SequenceReader),
 )
