@@ -58,13 +58,22 @@ Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environme
   }
 }
 
-Task<> RunUntilUnmounted(LinuxEnvironment& environment, FuseMount& mount) {
+// Fails with `timeout_message` after `timeout`, and at SIGTERM or SIGINT. `step` continues in
+// `scope`.
+template <typename Step>
+Task<Status> RunStopStep(LinuxEnvironment& environment, TaskScope& scope, Duration timeout,
+                         const char* timeout_message, Step step) {
+  const auto outcome =
+      co_await AwaitFor(timeout, AwaitUnlessSignalled(environment, scope.Submit(std::move(step))));
+  co_return outcome.value_or(std::nullopt).value_or(Status(ErrorCode::kTimeout, timeout_message));
+}
+
+Task<> WaitForUnmountOrSignal(LinuxEnvironment& environment, FuseMount& mount) {
   TaskScope scope;
   co_await AwaitUnlessSignalled(environment, scope.Submit([&] {
     NotifyReady();  // Only now does a signal no longer end the process.
     return mount.WaitUntilDisconnected();
   }));
-  co_await mount.Unmount();
 }
 
 // It serves no metrics, because `http_address` belongs to the host's mount of the live files.
@@ -77,10 +86,49 @@ Task<Status> ServeSnapshot(LinuxEnvironment& environment, const MountArguments& 
   });
   HIVEFS_CO_TRY(co_await mount.Mount(watchdog));
   spdlog::info("mounted snapshot {} at {}", *arguments.snapshot, arguments.fuse.mount_point);
-  co_await RunUntilUnmounted(environment, mount);
+  co_await WaitForUnmountOrSignal(environment, mount);
+  co_await mount.Unmount();
   const HostStatus status = host->GetHostStatus();
   spdlog::info("unmounted after {} requests; read {} bytes, and downloaded {} bytes",
                status.operation_count, status.read_bytes, status.downloaded_bytes);
+  co_return Status();
+}
+
+Task<Status> StopMount(LinuxEnvironment& environment, FuseMount& mount, Filesystem& filesystem,
+                       Duration timeout, const std::string& journal_path) {
+  TaskScope scope;
+  // Stores that are not in the journal are lost, so they get most of `timeout`. The rest is for the
+  // sync of the journal.
+  const TimePoint start_time = GetTime();
+  const Status writeback_status = co_await RunStopStep(environment, scope, timeout * 3 / 4,
+                                                       "their writeback did not end in time",
+                                                       [&] { return mount.WriteBackStores(); });
+  scope.CancelAll();
+  timeout -= std::min(GetTime() - start_time, timeout * 3 / 4);
+  co_await mount.Unmount();
+  Status status =
+      co_await RunStopStep(environment, scope, timeout, "the hive did not answer in time",
+                           [&] { return filesystem.Shutdown(); });
+  if (!status.ok()) {
+    status =
+        MakeError(status.code(),
+                  "unmounted with {} pending ({}); mount again with journal {} to commit them and "
+                  "release this host's files",
+                  FormatBacklog(filesystem.GetHostStatus()), status.message(), journal_path);
+  }
+  if (!writeback_status.ok()) {
+    co_return MakeError(writeback_status.code(), "stores to mappings may be lost ({}); {}",
+                        writeback_status.message(),
+                        status.ok() ? "unmounted with an empty journal" : status.message());
+  }
+  HIVEFS_CO_TRY(status);
+  if (filesystem.GetHostStatus().has_unreported_loss) {
+    spdlog::error(
+        "unmounted with an empty journal, but some changes could not be committed; see "
+        "/lost+found");
+  } else {
+    spdlog::info("unmounted; all changes are committed");
+  }
   co_return Status();
 }
 
@@ -104,29 +152,10 @@ Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arg
   if (!http_server.ok())
     spdlog::warn("metrics are unavailable: {}", http_server.status().message());
 
-  co_await RunUntilUnmounted(environment, mount);
-  TaskScope scope;
-  const auto outcome = co_await AwaitFor(
-      arguments.stop_timeout.value_or(kDefaultStopTimeout),
-      AwaitUnlessSignalled(environment, scope.Submit([&] { return filesystem->Shutdown(); })));
-  const Status status =
-      outcome.value_or(std::nullopt)
-          .value_or(Status(ErrorCode::kTimeout, "the hive did not answer in time"));
-  if (status.ok()) {
-    if (filesystem->GetHostStatus().has_unreported_loss) {
-      spdlog::error(
-          "unmounted with an empty journal, but some changes could not be committed; see "
-          "/lost+found");
-    } else {
-      spdlog::info("unmounted; all changes are committed");
-    }
-    co_return status;
-  }
-  co_return MakeError(
-      status.code(),
-      "unmounted with {} pending ({}); mount again with journal {} to commit them and "
-      "release this host's files",
-      FormatBacklog(filesystem->GetHostStatus()), status.message(), options.journal_path);
+  co_await WaitForUnmountOrSignal(environment, mount);
+  co_return co_await StopMount(environment, mount, *filesystem,
+                               arguments.stop_timeout.value_or(kDefaultStopTimeout),
+                               options.journal_path);
 }
 
 Status ChangeMountFlags(const FuseMountOptions& options) {

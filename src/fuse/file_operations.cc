@@ -45,7 +45,7 @@ ChangePreparation MakeRangePreparation(FuseRequest& request, KernelNodeId node) 
   return [&request, node] { return RemovePrivileges(request, node, request.GetCaller().uid != 0); };
 }
 
-Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
+Task<Status> OpenExistingFile(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetKernelInodeTable().IsRetired(request.node()))
@@ -61,10 +61,20 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   co_return co_await FileReply(request).SendOpenedFile(reply, flags);
 }
 
-Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
+Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
+  return request.context().files.superblock().RunOpen(file.info.flags,
+                                                      OpenExistingFile(request, file));
+}
+
+Task<Status> CreateFile(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   CreateReply reply = HIVEFS_CO_TRY(co_await request.context().names.create_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), name, mode, file.info.flags));
   co_return co_await FileReply(request).SendCreatedFile(name, std::move(reply), file.info.flags);
+}
+
+Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
+  return request.context().files.superblock().RunOpen(
+      file.info.flags, CreateFile(request, std::move(name), mode, file));
 }
 
 Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle, FileRange range,
@@ -131,6 +141,7 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .is_direct = request.extras().is_direct_write,
                    .interrupt = request.GetInterrupt()};
   FileCoherence& files = request.context().files;
+  const auto tracking = files.writeback_barrier().TrackRequest(request.node(), flags.is_writeback);
   const std::optional<Future<pid_t>> writer_id = StartWriterLookup(request);
   const FileCall call = request.GetCall(file.GetHandle());
   Result<bool> outdates_position = false;

@@ -77,6 +77,20 @@ Task<Status> FuseSession::Start() {
   co_return co_await WaitForInit();
 }
 
+Task<Status> FuseSession::WriteBackStores() {
+  const Promise<Status> result;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    co_await WaitUntilDisconnected();
+    result.SetValue(files_.writeback_barrier().CheckNoneDiscarded());
+  });
+  if (!is_disconnected()) {
+    scope.Spawn(
+        [&]() -> Task<> { result.SetValue(co_await files_.mappings().WriteBackAllStores()); });
+  }
+  co_return co_await result.GetFuture();
+}
+
 void FuseSession::RefuseRequests() {
   dispatcher_.RefuseRequests();
   names_.Stop();

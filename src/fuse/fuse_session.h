@@ -28,6 +28,7 @@ class FuseSession final : public KernelSession {
               FuseSessionOptions options);
 
   Task<Status> Start() override;
+  Task<Status> WriteBackStores() override;
   void RefuseRequests() override;
   void StopReading() override { tasks_.CancelAll(); }
 

@@ -16,6 +16,8 @@ class KernelSession {
   virtual Task<Status> Start() = 0;
   // Completes when another process unmounts the filesystem or aborts the connection.
   Task<> WaitUntilDisconnected();
+  // Precedes RefuseRequests. Applies the earlier stores to mappings, and fails if some may be lost.
+  virtual Task<Status> WriteBackStores() { co_return Status(); }
   // Fails the unanswered and all later requests, and starts no more notifications.
   virtual void RefuseRequests() = 0;
   // True if no other thread uses the libfuse session.

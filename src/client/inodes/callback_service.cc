@@ -110,6 +110,11 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
     co_return RecallOutcome::kReleased;
   }
   if (request.for_append) DelayNewAppenders(*inode);
+  // msync(MS_ASYNC) starts no writeback, and the next holder of a lock must see its stores.
+  if (KernelFileCache* files = host_.inodes.kernel_files()) {
+    const bool uses_locks = std::ranges::any_of(inode->handles, &OpenFile::uses_locks);
+    co_await files->WaitForQueuedWritebacks(inode->id(), /*includes_dirty_pages=*/uses_locks);
+  }
   HIVEFS_CO_TRY(co_await host_.DrainInode(inode, CommitWaiter::kRecall));
   co_return RecallOutcome::kDeclined;
 }

@@ -8,6 +8,11 @@ Task<> HostContext::RevokeKernelGrants(InodeId group) const {
   if (kernel_names != nullptr) co_await kernel_names->RevokeGroup(group);
 }
 
+Task<> HostContext::WaitForEarlierWritebacks(std::optional<InodeId> inode) const {
+  if (KernelFileCache* files = inodes.kernel_files())
+    co_await files->WaitForEarlierWritebacks(inode);
+}
+
 Status HostContext::CheckWritable() const {
   return options.read_only ? Status::FromErrno(EROFS) : pipeline->GetFailure();
 }
@@ -26,6 +31,7 @@ Task<Status> HostContext::DrainForNewName(HostInodePointer inode) {
 }
 
 Task<Status> HostContext::DrainAll() {
+  co_await WaitForEarlierWritebacks(std::nullopt);
   last_drain_time = GetTime();
   HIVEFS_CO_TRY(co_await contents.FlushAll());
   co_return co_await pipeline->AwaitUnlessOutOfSpace(pipeline->WaitUntilAllCommitted());

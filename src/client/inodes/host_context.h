@@ -51,6 +51,8 @@ struct HostContext {
   Timestamp GetWallTime() const { return environment.GetWallTime(); }
   // Ends the kernel's caching of a cache group, or of the narrow group of one inode.
   Task<> RevokeKernelGrants(InodeId group) const;
+  // See KernelFileCache.
+  Task<> WaitForEarlierWritebacks(std::optional<InodeId> inode) const;
   // EROFS, or the failure of the mount.
   Status CheckWritable() const;
   // These complete once the earlier changes of one inode, or of all, are committed.

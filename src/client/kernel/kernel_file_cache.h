@@ -20,6 +20,12 @@ class KernelFileCache {
   virtual bool RetireMappedNode(InodeId inode) = 0;
   // Writes back the mapped pages. Returns true at a time when no write call is partly applied.
   virtual Task<bool> FinishWrites(InodeId inode) = 0;
+  // Follows the arrival of a request. Waits until the stores that precede an earlier munmap(2) are
+  // applied, to `inode` or else to all files.
+  virtual Task<> WaitForEarlierWritebacks(std::optional<InodeId> inode) = 0;
+  // Like WaitForEarlierWritebacks, without a request. With `includes_dirty_pages`, it also waits
+  // for the earlier stores to the mappings that still exist.
+  virtual Task<> WaitForQueuedWritebacks(InodeId inode, bool includes_dirty_pages) = 0;
   // True if a request that the kernel has sent before `time` may still be queued behind writes.
   virtual bool MayHaveQueuedRequest(TimePoint time) const = 0;
   // Returns true once the kernel is known to have the mode and the owners of `expected`.

@@ -31,6 +31,19 @@ FileCoherence::FileCoherence(Filesystem& filesystem, FuseDevice& device)
 void FileCoherence::Stop() {
   filesystem_.SetKernelFileCache(nullptr);
   updater_.Stop();
+  writeback_barrier_.Stop();
+  superblock_.Stop();
+}
+
+Task<> FileCoherence::WaitForEarlierWritebacks(std::optional<InodeId> inode) {
+  std::optional<KernelNodeId> node;
+  if (inode) node = filesystem_.GetKernelInodeTable().GetCurrentNode(*inode);
+  return writeback_barrier_.WaitForEarlierWritebacks(node);
+}
+
+Task<> FileCoherence::WaitForQueuedWritebacks(InodeId inode, bool includes_dirty_pages) {
+  return writeback_barrier_.WaitForQueuedWritebacks(
+      filesystem_.GetKernelInodeTable().GetCurrentNode(inode), includes_dirty_pages);
 }
 
 bool FileCoherence::RetireMappedNode(InodeId inode) {
@@ -79,6 +92,7 @@ void FileCoherence::Forget(KernelNodeId id, bool is_last) {
   if (is_last) {
     inodes_.Forget(id);
     mappings_.writeback_errors().RemoveNode(id);
+    writeback_barrier_.RemoveNode(id);
   } else if (const KernelFileInodePointer node = inodes_.Find(id)) {
     node->file.RecordRecreation();
   }

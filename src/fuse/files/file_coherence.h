@@ -3,6 +3,8 @@
 #include "fuse/files/file_handles.h"
 #include "fuse/files/file_writes.h"
 #include "fuse/files/page_reads.h"
+#include "fuse/files/superblock_reference.h"
+#include "fuse/files/writeback_barrier.h"
 
 namespace hivefs {
 
@@ -21,6 +23,8 @@ class FileCoherence final : public KernelFileCache {
   }
   bool RetireMappedNode(InodeId inode) override;
   Task<bool> FinishWrites(InodeId inode) override { return writes_.FinishWrites(inode); }
+  Task<> WaitForEarlierWritebacks(std::optional<InodeId> inode) override;
+  Task<> WaitForQueuedWritebacks(InodeId inode, bool includes_dirty_pages) override;
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
   bool MayHaveQueuedRequest(TimePoint time) const override { return backlog_time_ <= time; }
 
@@ -42,6 +46,8 @@ class FileCoherence final : public KernelFileCache {
   WithdrawnWrites& withdrawn_writes() { return withdrawn_writes_; }
   PageReads& reads() { return reads_; }
   FileHandles& handles() { return handles_; }
+  WritebackBarrier& writeback_barrier() { return writeback_barrier_; }
+  SuperblockReference& superblock() { return superblock_; }
 
  private:
   Task<> RefreshOpenFiles();
@@ -67,6 +73,8 @@ class FileCoherence final : public KernelFileCache {
                        updater_,
                        {lock_holders_, sizes_, mappings_, ranges_, withdrawn_writes_},
                        direct_io_mode_};
+  WritebackBarrier writeback_barrier_{device_, inodes_, updater_, direct_io_mode_};
+  SuperblockReference superblock_{device_, inodes_, direct_io_mode_};
   TimePoint backlog_time_ = kNoDeadline;  // Of the first WRITE since the kernel's queue was empty.
   absl::flat_hash_set<KernelNodeId> refreshing_nodes_;
   TaskScope tasks_;

@@ -18,6 +18,9 @@ namespace hivefs {
 struct DirectIoMode {
   bool is_synchronous = false;        // Without FUSE_ASYNC_DIO, each caller awaits its replies.
   uint32_t kernel_minor_version = 0;  // Of the FUSE protocol.
+
+  // True before Linux 6.16. A page's writeback then ends for the kernel once a copy is queued.
+  bool CopiesWritebacks() const { return kernel_minor_version < 44; }
 };
 
 // A cached write by the mount itself, which updates a page in place and raises the size to `end`.

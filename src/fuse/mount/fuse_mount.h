@@ -31,6 +31,8 @@ class FuseMount {
   std::function<SyncMode()> MonitorSyncMode() const;
   // Completes when another process unmounts the filesystem or aborts the connection.
   Task<> WaitUntilDisconnected() { return session_->WaitUntilDisconnected(); }
+  // See KernelSession.
+  Task<Status> WriteBackStores() { return session_->WriteBackStores(); }
   // Fails the unanswered requests and detaches the mount. Required after a successful Mount.
   Task<> Unmount();
 

@@ -21,7 +21,7 @@
 namespace hivefs {
 namespace {
 
-constexpr std::string_view kStatusName = "system.hivefs.status";
+constexpr std::string_view kStatusName = NodeAccess::kStatusXattrName;
 constexpr std::string_view kAcknowledgeName = "system.hivefs.acknowledge-loss";
 constexpr std::string_view kExportName = "system.hivefs.export-unreadable";
 // Followed by the timeout in milliseconds, or by nothing.

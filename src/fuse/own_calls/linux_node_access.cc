@@ -23,13 +23,19 @@ namespace {
 constexpr size_t kMaxFileJobCount = 8;
 
 // Given the descriptor of a mounted connection, the kernel shares that mount's superblock.
-FileDescriptor MountConnection(int descriptor) {
-  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+FileDescriptor OpenSuperblock(int descriptor) {
+  FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
   const std::string value = std::to_string(descriptor);
   if (fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", value.c_str(), 0) != 0 ||
       fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return {};
   }
+  return context;
+}
+
+FileDescriptor MountConnection(int descriptor) {
+  const FileDescriptor context = OpenSuperblock(descriptor);
+  if (!context.IsOpen()) return {};
   return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
 }
 
@@ -89,6 +95,16 @@ void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   descriptor_ = descriptor;
   device_number_ = ReadDeviceNumber(FileDescriptor(open(mount_point_.c_str(), O_PATH | O_CLOEXEC)));
   readahead_threads_.Attach(descriptor);
+  superblock_threads_.Attach(descriptor);
+}
+
+void LinuxNodeAccess::Detach() {
+  readahead_threads_.Stop();
+  superblock_threads_.Stop();
+}
+
+bool LinuxNodeAccess::IsIdle() {
+  return readahead_threads_.GetWorkCount() == 0 && superblock_threads_.GetWorkCount() == 0;
 }
 
 // A detached mount also reaches a directory that a submount covers.
@@ -213,6 +229,27 @@ Future<NodeAccess::WritebackResult> LinuxNodeAccess::WriteBackRange(
                                        SYNC_FILE_RANGE_WRITE_AND_WAIT);
     return result == 0 ? kQueued : kFailed;
   });
+}
+
+// Without a buffer, the mount answers ERANGE at once. fgetxattr accepts no O_PATH descriptor.
+Future<> LinuxNodeAccess::SendEmptyRequest() {
+  return threads_.Submit([this] {
+    const FileDescriptor root = OpenPath("");
+    const std::string path = "/proc/thread-self/fd/" + std::to_string(root.get());
+    getxattr(path.c_str(), std::string(kStatusXattrName).c_str(), nullptr, 0);
+    return Unit{};
+  });
+}
+
+// The last reference's close waits for the running notifications, so the main loop cannot make it.
+Future<> LinuxNodeAccess::RetainSuperblock(std::future<void>&& release) {
+  const Promise<> retained;
+  superblock_threads_.Post([this, retained, release = std::move(release)] {
+    const FileDescriptor context = OpenSuperblock(descriptor_);
+    retained.SetValue();
+    release.wait();
+  });
+  return retained.GetFuture();
 }
 
 Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, FileRange page,

@@ -18,8 +18,8 @@ class LinuxNodeAccess final : public NodeAccess {
 
   // `descriptor` is a clone of /dev/fuse, and stays open until Detach.
   void Attach(std::string mount_point, int descriptor);
-  void Detach() { readahead_threads_.Stop(); }
-  bool IsIdle() { return readahead_threads_.GetWorkCount() == 0; }
+  void Detach();
+  bool IsIdle();
   dev_t device_number() const { return device_number_; }
 
   bool IsOwnThread(pid_t thread_id) const override;
@@ -32,6 +32,8 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<bool> SyncNode(KernelNodeId node) override;
   Future<WritebackResult> WriteBackRange(KernelNodeId node, FileRange range,
                                          std::optional<pid_t> lease_holder) override;
+  Future<> SendEmptyRequest() override;
+  Future<> RetainSuperblock(std::future<void>&& release) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
@@ -53,6 +55,7 @@ class LinuxNodeAccess final : public NodeAccess {
   dev_t device_number_ = 0;
   IsolatedThreadPool& threads_;
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
+  IsolatedThreadPool superblock_threads_{"fuse-superblock", 1};
 };
 
 }  // namespace hivefs

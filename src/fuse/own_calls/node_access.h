@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/types.h>
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,6 +26,7 @@ class NodeAccess {
   // The REMOVEXATTR request of LockNode has this name.
   static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
   static constexpr std::string_view kProbeXattrName = "system.hivefs.lock_probe";  // Of LockPath.
+  static constexpr std::string_view kStatusXattrName = "system.hivefs.status";
   static constexpr char kLoweringMark = '-';
   // Marks the open of EvictPage, whose READ requests must fail with EBADF.
   static constexpr int kProbeFlag = O_DSYNC;
@@ -89,6 +91,12 @@ class NodeAccess {
   virtual Future<WritebackResult> WriteBackRange(KernelNodeId /*node*/, FileRange /*range*/,
                                                  std::optional<pid_t> /*lease_holder*/) {
     return MakeReadyFuture(WritebackResult::kFailed);
+  }
+  // Sends a request that needs no lock and changes nothing. It arrives after the queued ones.
+  virtual Future<> SendEmptyRequest() { return MakeReadyFuture(Unit{}); }
+  // Completes once an unmount no longer ends the connection, which lasts until `release` is ready.
+  virtual Future<> RetainSuperblock(std::future<void>&& /*release*/) {
+    return MakeReadyFuture(Unit{});
   }
   // Removes `page` unless it is locked, mapped, dirty or used by a call. Returns its state then.
   // With `awaits_lock`, it first waits for a READ reply that is about to fill the page.

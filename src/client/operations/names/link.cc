@@ -11,6 +11,7 @@ Task<Result<HostInodePointer>> LinkInode(NameChangeContext& context, LinkOperati
       HIVEFS_CO_TRY(co_await context.reader.GetKnownDirectory(operation.parent));
   const HostInodePointer inode =
       HIVEFS_CO_TRY(co_await context.reader.GetKnownInode(operation.inode));
+  co_await host.WaitForEarlierWritebacks(inode->id());
   NameChange change(context, std::move(interrupt), std::move(conditions));
   HIVEFS_CO_TRY(co_await change.LockInodes(operation, {.parent = parent, .target = inode}));
   HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(inode));

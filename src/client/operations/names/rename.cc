@@ -98,7 +98,9 @@ Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operatio
     HIVEFS_CO_TRY(co_await host.DrainAll());
   }
   for (const HostInodePointer& moved : {source, swapped}) {
-    if (moved) HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(moved));
+    if (!moved) continue;
+    co_await host.WaitForEarlierWritebacks(moved->id());
+    HIVEFS_CO_TRY(co_await host.lost_changes.ReportLoss(moved));
   }
   if (source && source->IsOwned()) {
     co_await change.PrepareRemoval(change.participants().new_parent, change.participants().replaced,
