@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "admin/pool_directory.h"
+#include "cli/journal_disk.h"
 #include "cli/options.h"
 #include "client/content/disk_chunk_cache.h"
 #include "config/quantity.h"
@@ -78,6 +79,7 @@ Result<std::string> ResolveJournalPath(const MountArguments& arguments, const Co
   std::string path =
       arguments.journal_path.empty() ? config.mount.journal_path : arguments.journal_path;
   if (path.empty()) path = fmt::format("{}/{}.journal", kMountStateDirectory, identity.name);
+  HIVEFS_TRY(CheckJournalDisk(config.path, path));
   std::error_code error;
   // The journal is renamed to its path, and only an existing target has a canonical one.
   if (std::filesystem::is_symlink(path, error) && !std::filesystem::exists(path, error)) {
@@ -90,6 +92,7 @@ Result<std::string> ResolveJournalPath(const MountArguments& arguments, const Co
   if (std::filesystem::is_other(resolved, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "journal {} is not a regular file", path);
   }
+  RecordJournalDisk(config.path, path);
   return resolved;
 }
 

@@ -1,8 +1,6 @@
 #include "cli/node_run_command.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -24,21 +22,6 @@
 
 namespace hivefs {
 namespace {
-
-// Returns the root of the mount on which `directory` is, or would be created. A bind mount may have
-// the device number of its parent.
-std::string FindMountPoint(const std::string& directory) {
-  std::error_code error;
-  std::filesystem::path prefix;
-  std::string mount_point;
-  for (const auto& component : std::filesystem::weakly_canonical(directory, error)) {
-    prefix /= component;
-    struct statx attributes{};
-    if (statx(AT_FDCWD, prefix.c_str(), 0, 0, &attributes) != 0) break;
-    if ((attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) mount_point = prefix;
-  }
-  return mount_point;
-}
 
 // Keeps the process id, so it needs no service manager. Returns only on failure.
 void RestartProcess(const std::string& config_path) {

@@ -1,0 +1,44 @@
+#include "cli/journal_disk.h"
+
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include "config/paths.h"
+#include "io/posix_file.h"
+
+namespace hivefs {
+namespace {
+
+// The record has the journal's path as configured, and then its mount point, each with a newline.
+std::string GetRecordPath(const std::string& config_path) { return config_path + ".journal-disk"; }
+
+}  // namespace
+
+Status CheckJournalDisk(const std::string& config_path, const std::string& journal_path) {
+  const std::string record_path = GetRecordPath(config_path);
+  const Result<std::string> record = ReadFileContents(record_path);
+  if (!record.ok()) return record.status().ToErrno() == ENOENT ? Status() : record.status();
+  absl::string_view rest = *record;
+  if (!absl::ConsumePrefix(&rest, GetAbsolutePath(journal_path) + "\n")) return {};
+  const std::string mount_point(absl::StripSuffix(rest, "\n"));
+  if (FindMountPoint(mount_point) == mount_point) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the disk of journal {} is not mounted at {}; mount it, or an empty "
+                   "replacement. If the journal no longer belongs on that disk, remove {}",
+                   journal_path, mount_point, record_path);
+}
+
+void RecordJournalDisk(const std::string& config_path, const std::string& journal_path) {
+  const std::string record_path = GetRecordPath(config_path);
+  const std::string mount_point = FindMountPoint(journal_path);
+  const std::string record = fmt::format("{}\n{}\n", GetAbsolutePath(journal_path), mount_point);
+  const Result<std::string> old_record = ReadFileContents(record_path);
+  // The disk of the configuration is mounted whenever a mount starts.
+  if (old_record.ok() ? *old_record == record : mount_point == FindMountPoint(config_path)) return;
+  if (const Status status = ReplaceFileContents(record_path, record); !status.ok()) {
+    spdlog::warn("a later mount cannot check that the journal's disk is mounted at {}: {}",
+                 mount_point, status.message());
+  }
+}
+
+}  // namespace hivefs
