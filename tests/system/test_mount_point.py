@@ -178,6 +178,22 @@ def crash_mount_with_a_copy(cluster, flag):
         yield path, shell
 
 
+@pytest.mark.kernel
+def test_the_unmount_after_a_crash_reaches_a_later_namespace(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1)
+    command = ["unshare", "--mount", "--propagation=slave", "sh", "-c", "echo; read line"]
+    with (
+        crash_mount_with_a_copy(cluster, "rw") as (path, _),
+        cluster.run_mount_process("host-0", path) as process,
+    ):
+        wait_until(lambda: is_serving(path), 60)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as service:
+            service.stdout.readline()
+            run_command("umount", path)
+            assert process.wait(30) == 0
+        assert count_mounts(path) == 0
+
+
 @pytest.mark.parametrize("flag", ["ro", "rw"])
 def test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash(cluster, flag):
     with (

@@ -41,6 +41,22 @@ bool CoversHivefsMount(uint64_t mount_id) {
   return lower.is_hivefs && lower.path == upper.path;
 }
 
+bool SetPropagation(const FileDescriptor& mount, uint64_t type) {
+  mount_attr attributes{.propagation = type};
+  return mount_setattr(mount.get(), "", AT_EMPTY_PATH, &attributes, sizeof(attributes)) == 0;
+}
+
+// The unmount of `root` reaches a namespace that is created later only if the mount `dead_mount_id`
+// beneath it is shared. That mount's earlier copies are not in its new peer group.
+bool CoverWithoutPropagation(const FileDescriptor& root, const std::string& path,
+                             uint64_t dead_mount_id) {
+  const bool is_shared = ReadOwnMountTable()[dead_mount_id].is_shared;
+  const FileDescriptor dead_mount(open_tree(AT_FDCWD, path.c_str(), OPEN_TREE_CLOEXEC));
+  if (!dead_mount.IsOpen() || !SetPropagation(dead_mount, MS_PRIVATE) || !AttachMount(root, path))
+    return false;
+  return !is_shared || (SetPropagation(dead_mount, MS_SHARED) && SetPropagation(root, MS_SHARED));
+}
+
 // The result has no dot component, whose resolution would send a request to the new mount.
 Result<std::string> NormalizeMountPath(const std::string& text) {
   std::error_code error;
@@ -97,7 +113,8 @@ bool AttachMount(const FileDescriptor& root, const std::string& path, unsigned f
 Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restrictions,
                               const std::string& path) {
   constexpr unsigned kMoveMountBeneath = 0x200;  // Linux 6.5.
-  const auto copies = FindRestrictedCopies(HIVEFS_TRY(GetCachedAttributes(path)).stx_mnt_id);
+  const uint64_t dead_mount_id = HIVEFS_TRY(GetCachedAttributes(path)).stx_mnt_id;
+  const auto copies = FindRestrictedCopies(dead_mount_id);
   if (!copies.ok())
     spdlog::warn("other mount namespaces keep the dead mount: {}", copies.status().message());
   const uint64_t inherited = copies.ok() ? copies->unreachable_restrictions & ~own_restrictions : 0;
@@ -114,8 +131,7 @@ Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restricti
       HIVEFS_TRY(result.WithContext("cannot restore the mount's flags in another namespace"));
       return true;
     }
-  } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 &&
-             AttachMount(root, path)) {
+  } else if (CoverWithoutPropagation(root, path, dead_mount_id)) {
     HIVEFS_TRY(remove_inherited());
     return false;
   }

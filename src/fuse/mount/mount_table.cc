@@ -13,6 +13,11 @@ uint64_t ParseFlags(const char* options) {
   return flags;
 }
 
+bool IsShared(libmnt_fs* mount) {
+  unsigned long flags = 0;
+  return mnt_fs_get_propagation(mount, &flags) == 0 && (flags & MS_SHARED) != 0;
+}
+
 }  // namespace
 
 std::optional<MountTable> ReadMountTable(const std::string& process_directory) {
@@ -28,7 +33,8 @@ std::optional<MountTable> ReadMountTable(const std::string& process_directory) {
                                     .path = mnt_fs_get_target(mount),
                                     .flags = ParseFlags(mnt_fs_get_vfs_options(mount)),
                                     .filesystem_flags = ParseFlags(mnt_fs_get_fs_options(mount)),
-                                    .is_hivefs = mnt_fs_match_fstype(mount, "fuse.hivefs") != 0};
+                                    .is_hivefs = mnt_fs_match_fstype(mount, "fuse.hivefs") != 0,
+                                    .is_shared = IsShared(mount)};
   }
   return mounts;
 }

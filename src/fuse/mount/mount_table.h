@@ -17,6 +17,7 @@ struct MountEntry {
   uint64_t flags = 0;             // MS_RDONLY and similar bits of this mount.
   uint64_t filesystem_flags = 0;  // MS_SYNCHRONOUS and similar bits, which all its mounts share.
   bool is_hivefs = false;
+  bool is_shared = false;  // Mounts and unmounts propagate from it.
 };
 
 // By mount id.
