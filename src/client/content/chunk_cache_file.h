@@ -27,6 +27,7 @@ class ChunkCacheFile {
   static Result<ChunkCacheFile> Open(const std::string& directory, uint64_t size);
 
   uint64_t GetSize() const { return size_; }
+  int descriptor() const { return file_.get(); }
   // Thread-safe.
   std::optional<Hit> ReadChunk(const ChunkDescriptor& chunk) const;
   // `bytes` have `hash`. Calls must not overlap each other.

@@ -30,7 +30,27 @@ Result<std::shared_ptr<DiskChunkCache>> DiskChunkCache::Open(const std::string& 
   return std::make_shared<DiskChunkCache>(*std::move(file), max_backlog_bytes);
 }
 
+DiskChunkCache::~DiskChunkCache() {
+  readers_.Stop();
+  writer_.Stop();
+  LogWriteError();
+}
+
+// The main loop does not exist yet at Open.
+void DiskChunkCache::AttachThreads() {
+  if (std::exchange(is_attached_, true)) return;
+  writer_.Attach(file_.descriptor());
+  readers_.Attach(file_.descriptor());
+}
+
+void DiskChunkCache::LogWriteError() {
+  if (write_error_number_ == 0 || std::exchange(has_logged_error_, true)) return;
+  spdlog::warn("cannot store chunks in --cache-directory: {}",
+               Status::FromErrno(write_error_number_, "the cache's disk").message());
+}
+
 Task<BufferList> DiskChunkCache::ReadChunks(std::vector<ChunkDescriptor> chunks) {
+  AttachThreads();
   is_stalled_ = is_stalled_ && readers_.GetWorkCount() > 0;
   std::vector<Future<BufferList>> jobs;
   for (std::span rest(chunks); !rest.empty() && !is_stalled_;) {
@@ -57,21 +77,26 @@ BufferList DiskChunkCache::ReadChunksBlocking(const std::vector<ChunkDescriptor>
   BufferList results;
   for (const ChunkDescriptor& chunk : chunks) {
     const ChunkCacheFile::Hit hit = file_.ReadChunk(chunk).value_or(ChunkCacheFile::Hit{});
-    if (hit.is_expiring) StoreChunk(chunk.hash, hit.bytes);
+    if (hit.is_expiring) PostWrite(chunk.hash, hit.bytes);
     results.push_back(hit.bytes);
   }
   return results;
 }
 
 void DiskChunkCache::StoreChunk(const ChunkHash& hash, Buffer bytes) {
+  AttachThreads();
+  LogWriteError();
+  PostWrite(hash, std::move(bytes));
+}
+
+void DiskChunkCache::PostWrite(const ChunkHash& hash, Buffer bytes) {
   constexpr uint64_t kJobBytes = 256;
   if (backlog_bytes_ > max_backlog_bytes_) return;
   backlog_bytes_ += bytes.size() + kJobBytes;
   writer_.Post([this, hash, bytes = std::move(bytes)] {
     const Status status = file_.StoreChunk(hash, bytes.view());
     backlog_bytes_ -= bytes.size() + kJobBytes;
-    if (!status.ok() && !std::exchange(has_logged_error_, true))
-      spdlog::warn("cannot store chunks in --cache-directory: {}", status.message());
+    if (!status.ok()) write_error_number_ = status.ToErrno();
   });
 }
 

@@ -5,7 +5,7 @@
 
 #include "async/task.h"
 #include "client/content/chunk_cache_file.h"
-#include "io/thread_pool.h"
+#include "io/isolated_thread_pool.h"
 
 namespace hivefs {
 
@@ -17,6 +17,7 @@ class DiskChunkCache {
                                                       uint64_t max_backlog_bytes);
   DiskChunkCache(ChunkCacheFile file, uint64_t max_backlog_bytes)
       : file_(std::move(file)), max_backlog_bytes_(max_backlog_bytes) {}
+  ~DiskChunkCache();
 
   // Returns the verified bytes of each of `chunks`, or an empty Buffer for a miss.
   Task<BufferList> ReadChunks(std::vector<ChunkDescriptor> chunks);
@@ -24,15 +25,22 @@ class DiskChunkCache {
   void StoreChunk(const ChunkHash& hash, Buffer bytes);
 
  private:
+  void AttachThreads();
+  void LogWriteError();
+  // Thread-safe.
+  void PostWrite(const ChunkHash& hash, Buffer bytes);
   BufferList ReadChunksBlocking(const std::vector<ChunkDescriptor>& chunks);
 
   ChunkCacheFile file_;
   const uint64_t max_backlog_bytes_;
   std::atomic<uint64_t> backlog_bytes_ = 0;
-  bool has_logged_error_ = false;  // Only the writer's thread uses it.
+  std::atomic<int> write_error_number_ = 0;  // The writer's thread cannot log.
+  bool has_logged_error_ = false;
+  bool is_attached_ = false;
   bool is_stalled_ = false;
-  ThreadPool writer_{"cache-writer", 1};
-  ThreadPool readers_{"cache-reader", 16};
+  // A call that a hung disk blocks must not keep the journal of a killed mount open.
+  IsolatedThreadPool writer_{"cache-writer", 1, ThreadPool::StallPolicy::kWait};
+  IsolatedThreadPool readers_{"cache-reader", 16, ThreadPool::StallPolicy::kWait};
 };
 
 }  // namespace hivefs

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "fuse/caller/caller_inspector.h"
-#include "fuse/transport/isolated_thread_pool.h"
+#include "io/isolated_thread_pool.h"
 
 namespace hivefs {
 

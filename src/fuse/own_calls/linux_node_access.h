@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "fuse/own_calls/node_access.h"
-#include "fuse/transport/isolated_thread_pool.h"
+#include "io/isolated_thread_pool.h"
 #include "io/posix_file.h"
 
 namespace hivefs {

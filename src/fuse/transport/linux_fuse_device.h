@@ -8,11 +8,11 @@
 #include "fuse/own_calls/linux_node_access.h"
 #include "fuse/transport/flush_reply_sender.h"
 #include "fuse/transport/fuse_device.h"
-#include "fuse/transport/isolated_thread_pool.h"
 #include "fuse/transport/job_monitor.h"
 #include "fuse/transport/polling_policy.h"
 #include "fuse/transport/reply_relay.h"
 #include "io/descriptor_watcher.h"
+#include "io/isolated_thread_pool.h"
 
 namespace hivefs {
 

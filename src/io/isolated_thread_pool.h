@@ -7,16 +7,18 @@
 
 namespace hivefs {
 
-// Runs system calls that can wait uninterruptibly for this mount's own requests, and so outlast
-// SIGKILL. Each thread has a private descriptor table, so the exit of the other threads closes the
-// journal and the device that has received the requests.
+// Runs system calls that can wait uninterruptibly, for this mount's own requests or a disk, and so
+// outlast SIGKILL. Each thread has a private descriptor table, so the exit of the other threads
+// closes the journal and the device that has received the requests.
 //
 // A job may use only the descriptors that it opens and the one given to Attach. It may wake only
-// the loop that called Attach, and must start no thread. Its log messages are discarded.
+// the loop that called Attach, and may start only threads of a pool with the same descriptor. Its
+// log messages are discarded.
 class IsolatedThreadPool {
  public:
-  IsolatedThreadPool(std::string thread_name, size_t max_thread_count)
-      : threads_(std::move(thread_name), max_thread_count, ThreadPool::StallPolicy::kAddThread) {}
+  IsolatedThreadPool(std::string thread_name, size_t max_thread_count,
+                     ThreadPool::StallPolicy stall_policy = ThreadPool::StallPolicy::kAddThread)
+      : threads_(std::move(thread_name), max_thread_count, stall_policy) {}
 
   // Precedes all jobs. `descriptor` stays open until Stop.
   void Attach(int descriptor);

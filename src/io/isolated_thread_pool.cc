@@ -1,4 +1,4 @@
-#include "fuse/transport/isolated_thread_pool.h"
+#include "io/isolated_thread_pool.h"
 
 #include <absl/base/config.h>
 #include <fcntl.h>
