@@ -2,7 +2,6 @@
 
 import ctypes
 import errno
-import mmap
 import os
 
 import pytest
@@ -10,25 +9,16 @@ import pytest
 from harness.commands import run_hivefs, wait_until
 from harness.files import MIB, generate_bytes, write_file
 from harness.limits import fill_until_refused
+from harness.mappings import LIBC, map_descriptor, store_and_unmap
 from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
-
-LIBC = ctypes.CDLL(None)  # The module mmap would keep a duplicate of the descriptor.
-LIBC.mmap.restype = ctypes.c_void_p
 
 
 def map_file(path, size, flags=0):
     """Returns the address of a shared mapping of `size` bytes, whose descriptor is closed."""
     with open_descriptor(path, os.O_RDWR | flags) as descriptor:
-        os.ftruncate(descriptor, size)
-        protection = mmap.PROT_READ | mmap.PROT_WRITE
-        return LIBC.mmap(None, size, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
-
-
-def store_and_unmap(address, content):
-    ctypes.memmove(address, content, len(content))
-    assert LIBC.munmap(ctypes.c_void_p(address), len(content)) == 0
+        return map_descriptor(descriptor, size)
 
 
 def assert_loss_is_reported(cluster):
