@@ -85,7 +85,8 @@ struct IndexNode {
   Environment& environment;
   const IndexOptions& options;
   ContainerTable containers{environment.GetDisk(), {options.directory}, 0};
-  RunDirectory runs{environment.GetDisk(), options.directory + "/index"};
+  RunDirectory runs{std::make_shared<TemporarySpace>(environment.GetDisk(), options.directory),
+                    options.directory + "/index"};
   std::unique_ptr<KeyValueStore> store;
 };
 

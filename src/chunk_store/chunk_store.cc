@@ -40,6 +40,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   Task<Status> Start(KeyValueStore& store) {
     HIVEFS_CO_TRY(co_await node_.runs.GetDisk().CreateDirectories(node_.runs.GetPath()));
+    UpdateWorkspace();
     ContainerTable& containers = node_.containers;
     std::vector<Task<Status>> recoveries;
     recoveries.reserve(containers.GetDiskCount());
@@ -93,7 +94,7 @@ class ChunkStoreImpl final : public ChunkStore {
     scope_.Spawn([this]() -> Task<> {
       while (true) {
         co_await SleepFor(kMaintenanceInterval);
-        node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
+        UpdateWorkspace();
         co_await compactor_.CheckpointContainers();
         if (compaction_scope_.size() == 0) compaction_scope_.Spawn(RunCompactionPasses());
         if (node_.runs.IsRemovalDue())
@@ -188,6 +189,8 @@ class ChunkStoreImpl final : public ChunkStore {
       has_progressed = node_.GetCounters().repaired_bytes != repaired_bytes;
     }
     for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
+      if (node_.runs.IsRemovalDue())
+        co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
       co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
         co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
         co_return Unit{};
@@ -244,8 +247,14 @@ class ChunkStoreImpl final : public ChunkStore {
     }
   }
 
+  void UpdateWorkspace() {
+    const KeyValueWorkspace workspace = store_.GetWorkspace();
+    node_.temporary_space->SetStoreWorkspace(workspace);
+    node_.containers.SetStoreWorkspace(workspace.total_bytes + node_.runs.GetWorkspaceBytes());
+  }
+
   ChunkSpace MeasureSpace() {
-    node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
+    UpdateWorkspace();
     return node_.containers.GetSpace();
   }
 

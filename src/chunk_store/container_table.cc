@@ -7,6 +7,7 @@
 
 #include "async/wait.h"
 #include "base/checksum.h"
+#include "io/temporary_space.h"
 #include "node_status/node_space.h"
 
 namespace hivefs {
@@ -20,11 +21,6 @@ constexpr Duration kAppendFailureLifetime = 10s;
 
 constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
-}
-
-// Containers leave this much free, because the Raft log and the key-value store may share the disk.
-uint64_t GetReservedBytes(const DiskSpace& space) {
-  return std::min(space.total_bytes / 8, 256 * kMiB);
 }
 
 FirstDiskLevel GetFirstDiskLevel(const std::optional<DiskSpace>& space, uint64_t workspace_bytes) {

@@ -49,7 +49,7 @@ class ContainerTable {
   size_t CountWorkingDisks() const;
   // nullopt marks the disk as failed.
   void SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space);
-  // See KeyValueStore::GetWorkspaceBytes.
+  // The free space that the key-value store and the index merges need on the first disk.
   void SetStoreWorkspace(uint64_t byte_count);
   // The disks that accept appends. `random_value` selects the first, in proportion to free space.
   std::vector<size_t> RankDisks(uint64_t random_value) const;

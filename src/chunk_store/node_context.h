@@ -62,7 +62,9 @@ class ChunkNodeContext {
   NodeStatusCache& node_statuses;
   const ChunkStoreOptions options;
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
-  RunDirectory runs{environment.GetDisk(), options.index_directory};
+  const std::shared_ptr<TemporarySpace> temporary_space =
+      std::make_shared<TemporarySpace>(environment.GetDisk(), options.index_directory);
+  RunDirectory runs{temporary_space, options.index_directory};
   ContainerWriterSet ingest_writers{containers};
   ContainerWriterSet background_writers{containers};  // Repair and compaction.
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};

@@ -31,6 +31,13 @@ class KeyValueIterator {
   virtual std::string_view value() const = 0;
 };
 
+// Estimates of the free disk space that a store needs. A compaction waits rather than take the
+// space of a flush.
+struct KeyValueWorkspace {
+  uint64_t flush_bytes = 0;
+  uint64_t total_bytes = 0;  // For flushes and compactions.
+};
+
 // A thread-safe ordered store with no write-ahead log. After a crash it holds a prefix of the
 // written batches, which includes all that preceded a completed Flush. An I/O error or corruption
 // in a synchronous method ends the process with a message, because a replica cannot continue.
@@ -45,12 +52,13 @@ class KeyValueStore {
   virtual Future<Status> Flush() = 0;
   // Returns the disk space of deleted keys, unless they are a small part of a large store.
   virtual Future<Status> Compact() = 0;
-  // Estimates the free disk space that flushes and compactions need.
-  virtual uint64_t GetWorkspaceBytes() { return 0; }
+  virtual KeyValueWorkspace GetWorkspace() { return {}; }
 };
 
 struct KeyValueOptions {
   uint64_t memory_bytes = uint64_t{256} << 20;  // Write buffers and block cache together.
+  // Opens an existing store without using disk space. Only Get and Scan are allowed.
+  bool read_only = false;
 };
 
 }  // namespace hivefs

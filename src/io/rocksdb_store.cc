@@ -41,7 +41,6 @@ class RocksDbLogger final : public rocksdb::Logger {
 rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   constexpr int kWriteBufferCount = 3;
   rocksdb::Options options;
-  options.create_if_missing = true;
   options.write_buffer_size = std::clamp(memory_bytes / 8, kMiB, 256 * kMiB);
   options.max_write_buffer_number = kWriteBufferCount;
   options.memtable_whole_key_filtering = true;
@@ -136,13 +135,19 @@ void AllocateBallast(BlockingDisk& disk, const std::string& directory, const std
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
-               std::unique_ptr<rocksdb::Env> database_environment,
+               RocksDbWriteAdapter& adapter, std::unique_ptr<rocksdb::Env> database_environment,
                std::unique_ptr<rocksdb::DB> database)
       : environment_(environment),
         lock_(std::move(lock)),
+        adapter_(adapter),
         database_environment_(std::move(database_environment)),
-        database_(std::move(database)) {}
-  ~RocksDbStore() override { database_->DisableManualCompaction(); }
+        database_(std::move(database)) {
+    adapter_.ProtectFlushSpace(database_.get());
+  }
+  ~RocksDbStore() override {
+    adapter_.ProtectFlushSpace(nullptr);
+    database_->DisableManualCompaction();
+  }
 
   std::optional<std::string> Get(std::string_view key) override {
     std::string value;
@@ -175,7 +180,7 @@ class RocksDbStore final : public KeyValueStore {
         [this] { return ConvertStatus(database_->Flush({}), database_->GetName()); });
   }
 
-  uint64_t GetWorkspaceBytes() override {
+  KeyValueWorkspace GetWorkspace() override {
     // Below the base level, up to three background compactions and a manual one run at a time, each
     // on about 400 MiB (max_compaction_bytes).
     constexpr uint64_t kLowerLevelCompactionBytes = 2 * kGiB;
@@ -190,7 +195,7 @@ class RocksDbStore final : public KeyValueStore {
             : std::min(file_bytes,
                        GetLevel0CompactionBytes(*database_) + kLowerLevelCompactionBytes);
     // The memtables are written twice: by their flush, and by the next compaction.
-    return (2 * memtable_bytes) + compacted_file_bytes;
+    return {memtable_bytes, (2 * memtable_bytes) + compacted_file_bytes};
   }
 
   Future<Status> Compact() override {
@@ -257,6 +262,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Environment& environment_;
   const std::shared_ptr<BlockingFile> lock_;
+  RocksDbWriteAdapter& adapter_;  // `database_environment_` owns it.
   const std::unique_ptr<rocksdb::Env> database_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
   ThreadPool flush_thread_{"store-flush", 1};
@@ -285,11 +291,14 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(
   auto database_environment = rocksdb::NewCompositeEnv(adapter);
   database_options.env = database_environment.get();
   rocksdb::DB* database = nullptr;
-  HIVEFS_TRY(TreatAbsenceAsDamage(
-      ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory)));
+  database_options.create_if_missing = !options.read_only;
+  const rocksdb::Status status =
+      options.read_only ? rocksdb::DB::OpenForReadOnly(database_options, directory, &database)
+                        : rocksdb::DB::Open(database_options, directory, &database);
+  HIVEFS_TRY(TreatAbsenceAsDamage(ConvertStatus(status, directory)));
   adapter->EnableWaitingForSpace();
-  AllocateBallast(disk, directory, ballast_path);
-  return std::make_unique<RocksDbStore>(environment, std::move(lock),
+  if (!options.read_only) AllocateBallast(disk, directory, ballast_path);
+  return std::make_unique<RocksDbStore>(environment, std::move(lock), *adapter,
                                         std::move(database_environment),
                                         std::unique_ptr<rocksdb::DB>(database));
 }

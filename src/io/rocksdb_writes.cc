@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/rocksdb_manifest.h"
+#include "io/temporary_space.h"
 
 namespace hivefs {
 namespace {
@@ -45,6 +46,21 @@ auto RocksDbWriteAdapter::RetryWhileDiskIsFull(Operation operation) const {
   }
 }
 
+void RocksDbWriteAdapter::WaitForCompactionSpace(const std::string& directory,
+                                                 uint64_t byte_count) const {
+  for (bool is_first = true; rocksdb::DB* database = protected_database_; is_first = false) {
+    uint64_t flush_bytes = 0;
+    database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &flush_bytes);
+    const Result<DiskSpace> space = disk_.GetSpace(directory);
+    if (!space.ok() ||
+        space->available_bytes >= byte_count + flush_bytes + (GetReservedBytes(*space) / 8)) {
+      return;
+    }
+    if (is_first) spdlog::warn("a compaction of {} is paused until its disk has space", directory);
+    std::this_thread::sleep_for(kFullDiskRetryInterval);
+  }
+}
+
 class RocksDbWriteAdapter::WritableFile final : public rocksdb::FSWritableFile {
  public:
   WritableFile(const RocksDbWriteAdapter& adapter, std::shared_ptr<BlockingFile> file)
@@ -53,6 +69,11 @@ class RocksDbWriteAdapter::WritableFile final : public rocksdb::FSWritableFile {
   using FSWritableFile::Append;
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& /*options*/,
                   IODebugContext* /*debug*/) override {
+    // Only compactions have this priority, and only while no write waits for them.
+    if (GetIOPriority() == rocksdb::Env::IO_LOW) {
+      adapter_.WaitForCompactionSpace(std::filesystem::path(file_->path()).parent_path(),
+                                      data.size());
+    }
     const Status status = adapter_.RetryWhileDiskIsFull(
         [&] { return file_->Write(size_, {Buffer(nullptr, data.ToStringView())}); });
     if (status.ok()) size_ += data.size();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <rocksdb/db.h>
 #include <rocksdb/file_system.h>
 
 #include <atomic>
@@ -21,6 +22,9 @@ class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
   // read-only. A failed sync is never repeated: the kernel may have dropped the dirty pages.
   // Until then it calls `handle_full_disk` before each retry.
   void EnableWaitingForSpace() { waits_for_space_ = true; }
+  // From now on a compaction waits while the disk has only the space to flush the memtables of
+  // `database`, because freeing any space needs a flush. nullptr ends that.
+  void ProtectFlushSpace(rocksdb::DB* database) { protected_database_ = database; }
 
   const char* Name() const override { return "WriteAdapter"; }
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
@@ -41,10 +45,12 @@ class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
   // `operation` is idempotent, and returns a Status or a Result.
   template <typename Operation>
   auto RetryWhileDiskIsFull(Operation operation) const;
+  void WaitForCompactionSpace(const std::string& directory, uint64_t byte_count) const;
 
   BlockingDisk& disk_;
   const std::function<void(const Status&)> handle_full_disk_;
   std::atomic<bool> waits_for_space_ = false;
+  std::atomic<rocksdb::DB*> protected_database_ = nullptr;
 };
 
 rocksdb::IOStatus ToRocksDbStatus(const Status& status);

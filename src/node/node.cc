@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chunk_store/table/abandoned_runs.h"
 #include "io/spill_file.h"
+#include "io/temporary_space.h"
 #include "node/damaged_store.h"
 #include "node/node_service.h"
 #include "node/replica_scrub.h"
@@ -100,8 +102,18 @@ class HiveNode final : public Node {
       HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
       HIVEFS_CO_TRY(co_await QuarantineStore(disk, directory));
     }
-    components_.store = HIVEFS_CO_TRY(components_.environment.OpenKeyValueStore(
-        directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
+    const auto open_store = [&](bool read_only) {
+      return components_.environment.OpenKeyValueStore(
+          directory + "/store", {.memory_bytes = options.memory_bytes / 4, .read_only = read_only});
+    };
+    // Opening the store for writing and replaying the log need space, which abandoned runs may
+    // hold.
+    const Result<DiskSpace> space = co_await disk.GetSpace(directory);
+    if (space.ok() && space->available_bytes < GetReservedBytes(*space)) {
+      const Result<std::unique_ptr<KeyValueStore>> store = open_store(/*read_only=*/true);
+      if (store.ok()) co_await RemoveAbandonedRuns(disk, **store, directory + "/index");
+    }
+    components_.store = HIVEFS_CO_TRY(open_store(/*read_only=*/false));
     co_return Status();
   }
 

@@ -34,8 +34,8 @@ Task<Status> CopyReplicaRows(Environment& environment, RaftReplicaRows rows,
     return Unit{};
   };
   while (rows.data_cursor->IsValid()) {
-    HIVEFS_CO_TRY(
-        co_await CheckSpaceForCopy(environment.GetDisk(), directory, target->GetWorkspaceBytes()));
+    HIVEFS_CO_TRY(co_await CheckSpaceForCopy(environment.GetDisk(), directory,
+                                             target->GetWorkspace().total_bytes));
     co_await environment.RunOnWorker(copy_batch);
   }
   target->Write(rows.records);

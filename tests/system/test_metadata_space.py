@@ -188,3 +188,26 @@ def test_a_node_without_space_to_start_names_the_cause(start_cluster):
     (disk / "filler").unlink()
     cluster.start("node-0")
     assert (cluster.get_mount(1) / "file").read_bytes() == b"content"
+
+
+def test_a_node_starts_on_a_disk_that_an_interrupted_merge_has_filled(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, chunk_shards=1, disks=2)
+    disk = mount_small_disks(cluster, 4 * RESERVED_BYTES)
+    content = os.urandom(4 * MIB)
+    (cluster.get_mount(0) / "file").write_bytes(content)
+    (cluster.get_mount(0) / "removed").write_bytes(os.urandom(16 * MIB))
+    cluster.drain(0)
+    (cluster.get_mount(0) / "removed").unlink()
+    cluster.drain(0)
+    cluster.collect_garbage()
+    cluster.run_cluster_command("stop", "node-0")
+    live_runs = set((disk / "index").glob("*.run"))
+    assert live_runs
+    # An earlier start has used the ballast.
+    (disk / "store" / "BALLAST").unlink()
+    fill_disk(disk, 0)
+    (disk / "filler").rename(disk / "index" / "0123456789abcdef.run")
+    cluster.start("node-0")
+    assert set((disk / "index").glob("*.run")) == live_runs
+    assert (cluster.get_mount(1) / "file").read_bytes() == content
+    cluster.assert_consistent()

@@ -14,6 +14,7 @@ constexpr std::string_view kManifestKey = "m";
 constexpr char kLogTag = 'w';
 
 constexpr size_t kRowsPerMergeStep = 16384;  // About a millisecond of a worker.
+constexpr size_t kSampledRowCount = 4096;
 constexpr size_t kRowsPerSnapshotStep = 16;
 // Bounds the filter that a peer can request to 512 MiB. More rows only make it less selective.
 constexpr uint64_t kMaxSnapshotFilterRowCount = 1 << 28;
@@ -52,21 +53,44 @@ Status VisitEncodedRows(std::string_view rows, absl::FunctionRef<Status(const Ta
                    rows.size());
 }
 
+// Adds the filter, the page index and the unused ends of pages to the size of a run's rows.
+uint64_t EstimateFileSize(uint64_t row_bytes) { return row_bytes + (row_bytes / 12); }
+
+// Hashes are uniformly distributed, so the first rows of `merger` predict the size of all.
+Result<uint64_t> ExtrapolateRowBytes(TableRowMerger& merger, PrefixRange range) {
+  uint64_t row_bytes = 0;
+  const auto last_hash = HIVEFS_TRY(merger.VisitRows(
+      kSampledRowCount, [&](const TableRow& row) { row_bytes += row.GetEncodedSize(); }));
+  if (!last_hash) return row_bytes;
+  // The sample of a large table ends within one prefix, so this uses 16 further bits of the hash.
+  const uint64_t sampled_width = (last_hash->GetWord(0) >> 32) + 1 - (uint64_t{range.begin} << 16);
+  return row_bytes * (uint64_t{range.end - range.begin} << 16) / sampled_width;
+}
+
 }  // namespace
 
-// A run that is being written. Unless it is taken, its file becomes garbage.
+// A run that is being written. Unless it is taken, no manifest names it, so its file is removed
+// without a flush of the store.
 class ChunkTable::NewRun {
  public:
-  NewRun(RunDirectory& directory, ShardId shard, uint64_t max_row_count)
+  NewRun(RunDirectory& directory, ShardId shard, uint64_t max_row_count,
+         std::shared_ptr<SpaceReservation> reservation)
       : directory_(directory),
         shard_(shard),
-        writer_(std::make_shared<SortedRunWriter>(directory, id_, max_row_count)) {
+        writer_(std::make_shared<SortedRunWriter>(directory, id_, max_row_count,
+                                                  std::move(reservation))) {
     directory.RetainRun(shard, id_);
   }
   NewRun(const NewRun&) = delete;
   NewRun& operator=(const NewRun&) = delete;
   ~NewRun() {
-    if (!is_taken_) directory_.ReleaseRun(shard_, id_, writer_->GetFileSize());
+    if (is_taken_) return;
+    // Closing after the removal would free the blocks on this thread.
+    writer_.reset();
+    run_.reset();
+    std::ignore = directory_.GetDisk().RemoveFile(directory_.GetRunPath(id_));
+    // RemoveGarbage finds a file whose creation was still in flight.
+    directory_.ReleaseRun(shard_, id_, /*size=*/0);
   }
 
   const std::shared_ptr<SortedRunWriter>& GetWriter() const { return writer_; }
@@ -84,7 +108,7 @@ class ChunkTable::NewRun {
   RunDirectory& directory_;
   const ShardId shard_;
   const RunId id_{GenerateRandom()};
-  const std::shared_ptr<SortedRunWriter> writer_;
+  std::shared_ptr<SortedRunWriter> writer_;
   std::shared_ptr<SortedRun> run_;
   bool is_taken_ = false;
 };
@@ -102,6 +126,15 @@ ChunkTable::ChunkTable(Environment& environment, RunDirectory& directory, ShardS
   scope_.Spawn(RunMergeLoop());
 }
 
+std::vector<RunId> ChunkTable::ListStoredRuns(KeyValueStore& store, std::string_view prefix) {
+  std::vector<RunId> ids;
+  if (const std::optional<std::string> stored = store.Get(MakeKey(prefix, kManifestKey))) {
+    const TableManifest manifest = *Decode<TableManifest>(*stored);
+    for (const auto& [descriptor, has_entries] : manifest.runs) ids.push_back(descriptor.id);
+  }
+  return ids;
+}
+
 void ChunkTable::LoadState() {
   const std::optional<std::string> stored = store_.Get(kManifestKey);
   const TableManifest manifest = stored ? *Decode<TableManifest>(*stored) : TableManifest();
@@ -114,6 +147,7 @@ void ChunkTable::LoadState() {
       ExitWithError(run.status());
     }
   }
+  directory_.SetTableSize(shard_, EstimateFileSize(SumBytesInRange(runs_)));
   stored_log_begin_ = unflushed_log_begin_ = log_end_ = manifest.unflushed_log_begin;
   snapshot_log_end_ = manifest.snapshot_log_end;
   store_.Scan(MakeKey(kLogTag, manifest.stored_log_begin), GetPrefixEnd(MakeKey(kLogTag)),
@@ -137,6 +171,7 @@ void ChunkTable::SaveManifest() {
     manifest.runs.emplace_back(run->GetDescriptor(), has_entries);
   }
   store_.Put(kManifestKey, EncodeToString(manifest));
+  directory_.SetTableSize(shard_, EstimateFileSize(SumBytesInRange(runs_)));
 }
 
 void ChunkTable::SetEntryRange(PrefixRange range) {
@@ -300,8 +335,10 @@ Task<Status> ChunkTable::FlushMemtable() {
   TableRowMerger merger(/*keeps_deletions=*/!runs_.empty(), ranges_);
   merger.AddSource(flushing_memtable_->OpenSource(merger.ClampStart({})),
                    flushing_memtable_has_entries_);
-  const RunLayer layer =
-      HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount()));
+  // The run replaces the memtable's log in the store, and deletions wait for it, so it is no
+  // temporary file.
+  const RunLayer layer = HIVEFS_CO_TRY(
+      co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount(), nullptr));
   if (layer.run) runs_.push_back(layer);
   flushing_memtable_.reset();
   unflushed_log_begin_ = memtable_log_begin_;
@@ -335,8 +372,7 @@ Task<bool> ChunkTable::MergeDueRuns() {
   for (size_t index = 0; index < runs_.size(); ++index) {
     if (!IsMergeDue(index)) continue;
     if (const std::shared_ptr<void> reservation = directory_.TryReserveMerge(SumRunBytes(index))) {
-      const Status status = co_await MergeRuns(index);
-      if (CheckBackgroundStatus(status)) co_return is_complete;
+      if (co_await MergeRuns(index)) co_return is_complete;
     }
     is_complete = false;  // Smaller merges still bound the number of runs.
   }
@@ -353,30 +389,67 @@ bool ChunkTable::IsMergeDue(size_t first_index) const {
   return 2 * SumRunBytes(first_index + 1) >= (first_index == 0 ? size : 5 * size);
 }
 
-Task<Status> ChunkTable::MergeRuns(size_t first_index) {
-  const std::vector inputs(runs_.begin() + static_cast<ptrdiff_t>(first_index), runs_.end());
-  TableRowMerger merger(/*keeps_deletions=*/first_index > 0, ranges_);
+Task<bool> ChunkTable::MergeRuns(size_t first_index) {
+  const bool keeps_deletions = first_index > 0;
+  const auto list_inputs = [&] {
+    return std::vector(runs_.begin() + static_cast<ptrdiff_t>(first_index), runs_.end());
+  };
+  const std::shared_ptr<SpaceReservation> reservation =
+      co_await ReserveMergeOutput(list_inputs(), keeps_deletions);
+  if (!reservation) co_return false;
+  // A snapshot may have replaced the entries of the runs during the reservation.
+  const std::vector<RunLayer> inputs = list_inputs();
   uint64_t row_count = 0;
-  for (const auto& [run, has_entries] : inputs) {
-    merger.AddSource(run->OpenSource(merger.ClampStart({})), has_entries);
-    row_count += run->EstimateRowCount(ranges_[kEntryColumn]);
-  }
-  const RunLayer output = HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), row_count));
+  for (const RunLayer& input : inputs)
+    row_count += input.run->EstimateRowCount(ranges_[kEntryColumn]);
+  const Result<RunLayer> output =
+      co_await WriteRun(OpenRunMerger(inputs, keeps_deletions), row_count, reservation);
+  if (!CheckBackgroundStatus(output.status())) co_return false;
   // Meanwhile runs have only been appended.
   auto position = runs_.begin() + static_cast<ptrdiff_t>(first_index);
   position = runs_.erase(position, position + std::ssize(inputs));
-  if (output.run) runs_.insert(position, output);
+  if (output->run) runs_.insert(position, *output);
   SaveManifest();
   for (const RunLayer& input : inputs) {
     directory_.ReleaseRun(shard_, input.run->GetDescriptor().id, input.run->GetPageBytes());
   }
-  co_return Status();
+  co_return true;
 }
 
-Task<Result<ChunkTable::RunLayer>> ChunkTable::WriteRun(TableRowMerger merger,
-                                                        uint64_t max_row_count) {
+TableRowMerger ChunkTable::OpenRunMerger(std::span<const RunLayer> inputs,
+                                         bool keeps_deletions) const {
+  TableRowMerger merger(keeps_deletions, ranges_);
+  for (const auto& [run, has_entries] : inputs)
+    merger.AddSource(run->OpenSource(merger.ClampStart({})), has_entries);
+  return merger;
+}
+
+uint64_t ChunkTable::SumBytesInRange(std::span<const RunLayer> inputs) const {
+  uint64_t page_count = 0;
+  for (const RunLayer& input : inputs) page_count += input.run->CountPagesIn(ranges_[kEntryColumn]);
+  return page_count * SortedRun::kPageSize;
+}
+
+Task<std::shared_ptr<SpaceReservation>> ChunkTable::ReserveMergeOutput(std::vector<RunLayer> inputs,
+                                                                       bool keeps_deletions) {
+  auto reservation = std::make_shared<SpaceReservation>(directory_.GetTemporarySpace(),
+                                                        TemporaryFileKind::kReplacement);
+  Status status = co_await reservation->ReserveBytes(EstimateFileSize(SumBytesInRange(inputs)));
+  if (status.ok()) co_return reservation;
+  // After deletions the output is much smaller than the input, and only the merge frees their rows.
+  auto sample_rows =
+      [merger = std::make_shared<TableRowMerger>(OpenRunMerger(inputs, keeps_deletions)),
+       range = ranges_[kEntryColumn]] { return ExtrapolateRowBytes(*merger, range); };
+  const Result<uint64_t> row_bytes = co_await environment_.RunOnWorker(std::move(sample_rows));
+  if (!CheckBackgroundStatus(row_bytes.status())) co_return nullptr;
+  status = co_await reservation->ReserveBytes(EstimateFileSize(*row_bytes));
+  co_return status.ok() ? reservation : nullptr;
+}
+
+Task<Result<ChunkTable::RunLayer>> ChunkTable::WriteRun(
+    TableRowMerger merger, uint64_t max_row_count, std::shared_ptr<SpaceReservation> reservation) {
   const uint64_t snapshot_count = snapshot_count_;
-  NewRun output(directory_, shard_, max_row_count);
+  NewRun output(directory_, shard_, max_row_count, std::move(reservation));
   const auto merge_rows = [writer = output.GetWriter(),
                            rows = std::make_shared<TableRowMerger>(std::move(merger))] {
     return rows->VisitRows(kRowsPerMergeStep, [&](const TableRow& row) { writer->AddRow(row); });
@@ -398,7 +471,7 @@ Task<> ChunkTable::CompactTable(uint64_t live_row_count) {
   if (!CheckBackgroundStatus(co_await FlushMemtable())) flush_requested_.NotifyAll();
   co_await DeleteFlushedLog();
   const Semaphore::Permit lock = co_await merge_mutex_.Acquire();
-  if (runs_.size() > 1) CheckBackgroundStatus(co_await MergeRuns(0));
+  if (runs_.size() > 1) co_await MergeRuns(0);
 }
 
 SnapshotPartSource ChunkTable::OpenSnapshotParts() const {
@@ -431,12 +504,20 @@ Status ChunkTable::VisitSnapshotRows(const SnapshotPart& part,
 }
 
 Task<Status> ChunkTable::StageSnapshotPart(SnapshotPart part) {
+  const Status status = co_await WriteSnapshotPart(std::move(part));
+  if (!status.ok()) staging_run_.reset();
+  co_return status;
+}
+
+Task<Status> ChunkTable::WriteSnapshotPart(SnapshotPart part) {
   const SnapshotRows received = HIVEFS_CO_TRY(Decode<SnapshotRows>(part.bytes));
   if (part.is_first) {
     staged_run_.reset();
     last_staged_hash_.reset();
     staging_run_ = std::make_shared<NewRun>(
-        directory_, shard_, std::min(received.max_row_count, kMaxSnapshotFilterRowCount));
+        directory_, shard_, std::min(received.max_row_count, kMaxSnapshotFilterRowCount),
+        std::make_shared<SpaceReservation>(directory_.GetTemporarySpace(),
+                                           TemporaryFileKind::kReplacement));
   }
   if (!staging_run_) {
     co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has no first part",

@@ -43,6 +43,9 @@ class ChunkTable {
   ChunkTable(Environment& environment, RunDirectory& directory, ShardStore& store, ShardId shard,
              const IndexMemory& memory, PrefixRange range = kAllPrefixes);
 
+  // Reads the manifest of a table that is not open. Its replica's local keys start with `prefix`.
+  static std::vector<RunId> ListStoredRuns(KeyValueStore& store, std::string_view prefix);
+
   ShardId GetShardId() const { return shard_; }
   const PrefixRange& GetRange() const { return ranges_[kLocationColumn]; }
   // `range` contains GetRange.
@@ -100,7 +103,8 @@ class ChunkTable {
   // because it can outlive a cancelled task.
   Task<Status> VisitRowsOnWorker(std::function<void(const TableRow&)> visitor) const;
 
-  // Merges everything into one run, unless `live_row_count` rows account for most of the space.
+  // Merges everything into one run, unless `live_row_count` rows account for most of the space,
+  // or the disk lacks the space for that run.
   Task<> CompactTable(uint64_t live_row_count);
 
   // kEntryColumn in a Raft snapshot; see StateMachine.
@@ -108,6 +112,7 @@ class ChunkTable {
   // Stops at the first malformed row or error of `visitor`.
   static Status VisitSnapshotRows(const SnapshotPart& part,
                                   absl::FunctionRef<Status(const TableRow&)> visitor);
+  // An error discards the parts that were staged before.
   Task<Status> StageSnapshotPart(SnapshotPart part);
   bool HasStagedSnapshot() const { return staged_run_ != nullptr; }
   // Replaces all entries with the staged ones, and keeps the locations.
@@ -140,8 +145,17 @@ class ChunkTable {
   // Returns false if a merge is due but has failed or must wait.
   Task<bool> MergeDueRuns();
   bool IsMergeDue(size_t first_index) const;
-  Task<Status> MergeRuns(size_t first_index);
-  Task<Result<RunLayer>> WriteRun(TableRowMerger merger, uint64_t max_row_count);
+  // Returns false if the merge has failed, or its output does not fit the TemporarySpace.
+  Task<bool> MergeRuns(size_t first_index);
+  TableRowMerger OpenRunMerger(std::span<const RunLayer> inputs, bool keeps_deletions) const;
+  // The size of the runs' rows in the range of this table, which bounds the output of their merge.
+  uint64_t SumBytesInRange(std::span<const RunLayer> inputs) const;
+  // Returns nullptr if the output of the merge does not fit.
+  Task<std::shared_ptr<SpaceReservation>> ReserveMergeOutput(std::vector<RunLayer> inputs,
+                                                             bool keeps_deletions);
+  Task<Result<RunLayer>> WriteRun(TableRowMerger merger, uint64_t max_row_count,
+                                  std::shared_ptr<SpaceReservation> reservation);
+  Task<Status> WriteSnapshotPart(SnapshotPart part);
   // Returns `status.ok()`, after logging an I/O error or ending the process for corruption.
   bool CheckBackgroundStatus(const Status& status) const;
   void ExitWithError(const Status& error) const;

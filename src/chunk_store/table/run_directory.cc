@@ -38,9 +38,23 @@ void RunDirectory::ReleaseRun(ShardId shard, RunId id, uint64_t size) {
 
 void RunDirectory::ReleaseShard(ShardId shard) {
   const MutexLock lock(mutex_);
+  table_sizes_.erase(shard);
   for (auto& [name, shards] : retained_names_) shards.erase(shard);
   if (std::erase_if(retained_names_, [](const auto& run) { return run.second.empty(); }) > 0)
     released_bytes_ += kMaxDeferredGarbageBytes;
+}
+
+void RunDirectory::SetTableSize(ShardId shard, uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  table_sizes_[shard] = byte_count;
+}
+
+uint64_t RunDirectory::GetWorkspaceBytes() const {
+  const uint64_t written_bytes = space_->GetWrittenBytes();
+  const MutexLock lock(mutex_);
+  uint64_t byte_count = 0;
+  for (const auto& [shard, size] : table_sizes_) byte_count = std::max(byte_count, size);
+  return byte_count - std::min(byte_count, written_bytes + released_bytes_ - removed_bytes_);
 }
 
 std::shared_ptr<void> RunDirectory::TryReserveMerge(uint64_t input_bytes) {
@@ -57,13 +71,17 @@ std::shared_ptr<void> RunDirectory::TryReserveMerge(uint64_t input_bytes) {
 }
 
 bool RunDirectory::IsRemovalDue() const {
+  const uint64_t refusal_count = space_->GetRefusalCount();
   const MutexLock lock(mutex_);
-  return released_bytes_ - removed_bytes_ >=
-         (GetTime() < next_removal_time_ ? kMaxDeferredGarbageBytes : 1);
+  const bool can_wait =
+      GetTime() < next_removal_time_ && refusal_count == refusal_count_at_removal_;
+  return released_bytes_ - removed_bytes_ >= (can_wait ? kMaxDeferredGarbageBytes : 1);
 }
 
 Task<> RunDirectory::RemoveGarbage(Task<bool> flush_manifests) {
+  const uint64_t refusal_count = space_->GetRefusalCount();
   MutexLock lock(mutex_);
+  refusal_count_at_removal_ = refusal_count;
   const uint64_t released_bytes = released_bytes_;
   next_removal_time_ = GetTime() + kRemovalDelay;
   lock.Unlock();

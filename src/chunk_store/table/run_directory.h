@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/mutex.h"
-#include "io/disk.h"
+#include "io/temporary_space.h"
 
 namespace hivefs {
 
@@ -15,8 +15,10 @@ using RunId = Id<struct RunIdTag>;  // Random.
 // that merges take. Thread-safe.
 class RunDirectory {
  public:
-  RunDirectory(Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
+  RunDirectory(std::shared_ptr<TemporarySpace> space, std::string path)
+      : space_(std::move(space)), disk_(space_->GetDisk()), path_(std::move(path)) {}
 
+  const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return space_; }
   Disk& GetDisk() const { return disk_; }
   const std::string& GetPath() const { return path_; }
   std::string GetRunPath(RunId id) const;
@@ -27,26 +29,36 @@ class RunDirectory {
   void ReleaseRun(ShardId shard, RunId id, uint64_t size);
   void ReleaseShard(ShardId shard);
 
+  // `byte_count` is the size of the run that a merge of the whole table would write, at most.
+  void SetTableSize(ShardId shard, uint64_t byte_count);
+  // The free space that the merge of the largest table needs, less the space that the temporary
+  // files and the garbage will return.
+  uint64_t GetWorkspaceBytes() const;
+
   // Returns nullptr while other merges and their garbage take too much space. The reservation ends
   // when the result is destroyed.
   std::shared_ptr<void> TryReserveMerge(uint64_t input_bytes);
 
-  // True if the garbage is worth a flush of the key-value store.
+  // True if the garbage is worth a flush of the key-value store. Any garbage is, once a temporary
+  // file has been refused.
   bool IsRemovalDue() const;
   // Removes the files that are not retained; every stored shard must be open. It first awaits
   // `flush_manifests`, which returns whether all earlier manifest changes are durable.
   Task<> RemoveGarbage(Task<bool> flush_manifests);
 
  private:
+  const std::shared_ptr<TemporarySpace> space_;
   Disk& disk_;
   const std::string path_;
   mutable Mutex mutex_;
   std::map<std::string, std::set<ShardId>> retained_names_ ABSL_GUARDED_BY(mutex_);
+  std::map<ShardId, uint64_t> table_sizes_ ABSL_GUARDED_BY(mutex_);
   uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // Their difference estimates the garbage, and is 0 only if there is none. A crash may leave some.
   uint64_t released_bytes_ ABSL_GUARDED_BY(mutex_) = 1;
   uint64_t removed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   TimePoint next_removal_time_ ABSL_GUARDED_BY(mutex_);
+  uint64_t refusal_count_at_removal_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace hivefs

@@ -149,8 +149,10 @@ Result<std::string_view> SortedRun::DecodePage(uint64_t page_index, std::string_
   return page.substr(kPageHeaderSize, ParseKeyPart<uint16_t>(page, kChecksumSize));
 }
 
-SortedRunWriter::SortedRunWriter(RunDirectory& directory, RunId id, uint64_t max_row_count)
+SortedRunWriter::SortedRunWriter(RunDirectory& directory, RunId id, uint64_t max_row_count,
+                                 std::shared_ptr<SpaceReservation> reservation)
     : directory_(directory),
+      reservation_(std::move(reservation)),
       run_(std::make_shared<SortedRun>(
           directory.GetRunPath(id),
           RunDescriptor{.id = id,
@@ -203,6 +205,7 @@ void SortedRunWriter::FinishPage() {
 }
 
 Task<Status> SortedRunWriter::AppendBytes(Buffer bytes) {
+  if (reservation_) HIVEFS_CO_TRY(co_await reservation_->ChargeWrite(bytes.size()));
   std::shared_ptr<File>& file = run_->file_;
   if (!file)
     file = HIVEFS_CO_TRY(co_await directory_.GetDisk().OpenFile(run_->path_, {.create = true}));

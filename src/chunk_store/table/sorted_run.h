@@ -97,21 +97,22 @@ class SortedRun : public std::enable_shared_from_this<SortedRun> {
 // Writes one new run. A failed or cancelled call makes the writer unusable.
 class SortedRunWriter {
  public:
-  // `max_row_count` sizes the filter.
-  SortedRunWriter(RunDirectory& directory, RunId id, uint64_t max_row_count);
+  // `max_row_count` sizes the filter. Each write is charged to `reservation`, unless it is null.
+  SortedRunWriter(RunDirectory& directory, RunId id, uint64_t max_row_count,
+                  std::shared_ptr<SpaceReservation> reservation = nullptr);
 
   // Rows are added in hash order, on any one thread at a time.
   void AddRow(const TableRow& row);
   Task<Status> WriteFullPages();
   // Makes the run durable. Returns nullptr if it has no row.
   Task<Result<std::shared_ptr<SortedRun>>> FinishRun();
-  uint64_t GetFileSize() const { return file_size_; }
 
  private:
   void FinishPage();
   Task<Status> AppendBytes(Buffer bytes);
 
   RunDirectory& directory_;
+  const std::shared_ptr<SpaceReservation> reservation_;
   const std::shared_ptr<SortedRun> run_;
   std::string page_rows_;
   std::vector<ChunkHash> page_hashes_;

@@ -27,7 +27,7 @@ class ChunkIndexTest : public SimulationTest {
 
   std::unique_ptr<KeyValueStore> store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
   RaftReplicaStores stores_{environment_, *store_, ShardId{1}, {}, [] {}};
-  RunDirectory runs_{environment_.GetDisk(), "/"};
+  RunDirectory runs_{std::make_shared<TemporarySpace>(environment_.GetDisk(), "/"), "/"};
   ChunkTable table_{environment_, runs_, stores_.local(), ShardId{1}, DivideIndexMemory(kGiB)};
   ChunkIndex index_{stores_.replicated(), table_, /*cache_bytes=*/0};
 };

@@ -31,7 +31,8 @@ class ChunkTableTest : public SeededSimulationTest {
     store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
     stores_ = std::make_unique<RaftReplicaStores>(environment_, *store_, ShardId{1},
                                                   RaftAppliedRecord(), [] {});
-    runs_ = std::make_unique<RunDirectory>(disk_, "/index");
+    runs_ =
+        std::make_unique<RunDirectory>(std::make_shared<TemporarySpace>(disk_, "/index"), "/index");
     table_ = std::make_unique<ChunkTable>(environment_, *runs_, stores_->local(), ShardId{1},
                                           IndexMemory{.flush_bytes = 2 * kKiB}, range);
   }
@@ -95,6 +96,22 @@ class ChunkTableTest : public SeededSimulationTest {
     store_.reset();
     disk_.CutPower();
     OpenTable(range);
+  }
+
+  // Leaves one run, with an entry for each number below `row_count`.
+  void AddRows(uint64_t row_count) {
+    for (uint64_t number = 0; number < row_count; ++number)
+      table_->PutValue(ComputeChunkHash(MakeKey(number)), kEntryColumn, "value");
+    Await(table_->CompactTable(/*live_row_count=*/0));
+    ASSERT_EQ(CountRunFiles(), 1);
+  }
+
+  // Deletes the entries of the numbers below `row_count`, and requests a merge of the whole table.
+  void DeleteRows(uint64_t row_count) {
+    for (uint64_t number = 0; number < row_count; ++number)
+      table_->PutValue(ComputeChunkHash(MakeKey(number)), kEntryColumn, "");
+    Await(table_->CompactTable(/*live_row_count=*/0));
+    simulator_.RunFor(1s);
   }
 
   size_t CountRunFiles() {
@@ -211,6 +228,51 @@ TEST_P(ChunkTableTest, WriteErrorsOnlyDelayFlushesAndMerges) {
   Await(FlushStore());
   RestartAfterPowerCut();
   CheckLookups();
+}
+
+TEST_P(ChunkTableTest, FailedMergeRemovesItsFileWithoutAFlushOfTheStore) {
+  RunWorkload(100);
+  simulator_.RunFor(1s);
+  for (const auto& [hash, value] : expected_[kEntryColumn])
+    table_->PutValue(hash, kEntryColumn, "");
+  CountRunFiles();
+  const std::vector<std::string> files = disk_.ListFiles();
+  disk_.options().inject_error = [](SimulatedFileOperation operation, const std::string& /*path*/) {
+    return operation == SimulatedFileOperation::kSync ? ENOSPC : 0;
+  };
+  Await(table_->CompactTable(/*live_row_count=*/0));
+  simulator_.RunFor(5500ms);
+  EXPECT_LE(disk_.ListFiles().size(), files.size() + 2);  // A flush and a merge may be in flight.
+}
+
+TEST_P(ChunkTableTest, MergesWaitWhileTheirOutputWouldTakeTheWorkspaceOfTheStore) {
+  constexpr uint64_t kWorkspaceBytes = 64 * kKiB;
+  runs_->GetTemporarySpace()->SetStoreWorkspace({kWorkspaceBytes, kWorkspaceBytes});
+  AddRows(20'000);
+  const uint64_t table_bytes = disk_.GetUsedBytes();
+  EXPECT_GE(runs_->GetWorkspaceBytes(), table_bytes);
+  disk_.options().capacity_bytes = table_bytes * 3 / 2;
+  int error_count = 0;
+  disk_.options().inject_error = [&](SimulatedFileOperation, const std::string& /*path*/) {
+    if (disk_.GetUsedBytes() + kWorkspaceBytes > disk_.options().capacity_bytes) ++error_count;
+    return 0;
+  };
+  DeleteRows(1000);
+  EXPECT_GT(CountRunFiles(), 1);
+  disk_.options().capacity_bytes = table_bytes * 3;
+  DeleteRows(0);
+  EXPECT_EQ(CountRunFiles(), 1);
+  EXPECT_EQ(error_count, 0);
+  disk_.options().inject_error = nullptr;
+}
+
+TEST_P(ChunkTableTest, MergeAfterDeletionsNeedsOnlyTheSpaceOfItsOutput) {
+  AddRows(20'000);
+  const uint64_t table_bytes = disk_.GetUsedBytes();
+  disk_.options().capacity_bytes = table_bytes * 5 / 2;
+  DeleteRows(18'000);
+  EXPECT_EQ(CountRunFiles(), 1);
+  EXPECT_LT(disk_.GetUsedBytes(), table_bytes / 4);
 }
 
 TEST_P(ChunkTableTest, OpeningSkipsTheLogRowsOfEarlierFlushes) {

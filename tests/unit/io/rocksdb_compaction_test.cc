@@ -4,7 +4,9 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "async/wait.h"
 #include "base/key.h"
+#include "io/rocksdb_store.h"
 #include "unit/io/linux_test.h"
 
 namespace hivefs {
@@ -74,8 +76,36 @@ TEST_F(RocksDbCompactionTest, WorkspaceCoversALargeLevel0) {
     constexpr uint64_t kLevel0Bytes = (2 * kGiB) + (64 * kMiB);
     WriteRows(*store, kLevel0Bytes);
     TakeValue(co_await store->Flush());
-    EXPECT_GE(store->GetWorkspaceBytes(), kLevel0Bytes);
+    EXPECT_GE(store->GetWorkspace().total_bytes, kLevel0Bytes);
     store.reset();
+  });
+}
+
+TEST_F(RocksDbCompactionTest, CompactionLeavesTheSpaceOfAFlush) {
+  struct NearlyFullDisk final : BlockingDisk {
+    Result<DiskSpace> GetSpace(const std::string& /*path*/) override {
+      ++query_count;
+      return DiskSpace{.total_bytes = 16 * kGiB, .available_bytes = available_bytes};
+    }
+    std::atomic<uint64_t> available_bytes = 16 * kMiB;
+    std::atomic<int> query_count = 0;
+  } disk;
+  RunOnLinux({}, [&](LinuxEnvironment& environment) -> Task<> {
+    const auto store =
+        TakeValue(OpenRocksDbStore(environment, GetPath("store"), {}, disk, nullptr));
+    for (const uint64_t byte_count : {kMiB, 2 * kMiB}) {
+      WriteRows(*store, byte_count);
+      TakeValue(co_await store->Flush());
+    }
+    disk.query_count = 0;
+    const Future<Status> compaction = store->Compact();
+    std::optional<Status> outcome;
+    while (disk.query_count < 2 && !outcome) outcome = co_await AwaitFor(10ms, compaction);
+    WriteRows(*store, kMiB);
+    TakeValue(co_await store->Flush());
+    EXPECT_FALSE(outcome);
+    disk.available_bytes = kGiB;
+    TakeValue(co_await compaction);
   });
 }
 
