@@ -29,6 +29,8 @@ class KeyValueIterator {
   // The views are valid until Next.
   virtual std::string_view key() const = 0;
   virtual std::string_view value() const = 0;
+  // The deleted rows that the cursor has stepped over so far.
+  virtual uint64_t GetSkippedCount() const { return 0; }
 };
 
 // Estimates of the free disk space that a store needs. A compaction waits rather than take the

@@ -4,6 +4,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -224,6 +225,7 @@ class RocksDbStore final : public KeyValueStore {
     }
     std::string_view key() const override { return cursor_->key().ToStringView(); }
     std::string_view value() const override { return cursor_->value().ToStringView(); }
+    uint64_t GetSkippedCount() const override { return skipped_count_; }
 
    private:
     std::unique_ptr<rocksdb::Iterator> OpenCursor(rocksdb::ReadOptions options) const {
@@ -233,7 +235,11 @@ class RocksDbStore final : public KeyValueStore {
     }
 
     void MoveCursor(absl::FunctionRef<void()> operation) {
+      // The counters belong to the calling thread, and are enabled by default.
+      const rocksdb::PerfContext& counters = *rocksdb::get_perf_context();
+      const uint64_t earlier_count = counters.internal_delete_skipped_count;
       const bool is_complete = RocksDbBlockLoadCounter::LoadsAllBlocks(operation);
+      skipped_count_ += counters.internal_delete_skipped_count - earlier_count;
       if (!cursor_->Valid()) store_.ExitOnError(cursor_->status());
       if (!is_complete) store_.ExitOnError(FindDroppedError());
     }
@@ -254,6 +260,7 @@ class RocksDbStore final : public KeyValueStore {
     const std::string end_;
     const rocksdb::Slice end_slice_;
     const std::unique_ptr<rocksdb::Iterator> cursor_;
+    uint64_t skipped_count_ = 0;
   };
 
   void ExitOnError(const rocksdb::Status& status) {

@@ -36,27 +36,28 @@ Status ValidateRange(const RangeUpdate& range, uint64_t min_size) {
   return {};
 }
 
-Status ValidateXattrs(const std::map<std::string, std::string>& xattrs) {
-  if (CountXattrBytes(xattrs) <= kMaxXattrBytes) return {};
-  return Status::FromErrno(ENOSPC, "extended attributes");
+Status ValidateXattrBytes(size_t byte_count) {
+  return byte_count <= kMaxXattrBytes ? Status() : Status::FromErrno(ENOSPC, "extended attributes");
 }
 
-Status ApplyXattrChanges(const std::vector<XattrChange>& changes, Inode& inode) {
+// Checks `changes` as if each were applied in turn, without a copy of the inode's xattrs.
+Status CheckXattrChanges(const std::vector<XattrChange>& changes, const Inode& inode) {
   if (changes.empty()) return {};
-  auto xattrs = inode.xattrs;
+  size_t byte_count = CountXattrBytes(inode.xattrs);
+  std::map<std::string_view, const std::string*> values;  // Null if the xattr is absent.
   for (const XattrChange& change : changes) {
-    const bool exists = xattrs.contains(change.name);
+    const auto stored = inode.xattrs.find(change.name);
+    const std::string*& value =
+        values.try_emplace(change.name, stored == inode.xattrs.end() ? nullptr : &stored->second)
+            .first->second;
+    const bool exists = value != nullptr;
     if (exists && change.condition == XattrCondition::kAbsent) return Status::FromErrno(EEXIST);
     if (!exists && change.condition == XattrCondition::kPresent) return Status::FromErrno(ENODATA);
-    if (change.value) {
-      xattrs[change.name] = *change.value;
-    } else {
-      xattrs.erase(change.name);
-    }
+    if (exists) byte_count -= change.name.size() + value->size();
+    value = change.value ? &*change.value : nullptr;
+    if (value != nullptr) byte_count += change.name.size() + value->size();
   }
-  HIVEFS_TRY(ValidateXattrs(xattrs));
-  inode.xattrs = std::move(xattrs);
-  return {};
+  return ValidateXattrBytes(byte_count);
 }
 
 }  // namespace
@@ -89,7 +90,7 @@ Status ValidateOperation(const Operation& operation) {
                      return Status::FromErrno(ENAMETOOLONG);
                    }
                    if ((create.mode & S_IFMT) == 0) return Status::FromErrno(EINVAL, "file type");
-                   HIVEFS_TRY(ValidateXattrs(create.xattrs));
+                   HIVEFS_TRY(ValidateXattrBytes(CountXattrBytes(create.xattrs)));
                    return ValidateName(create.name);
                  },
                  [](const LinkOperation& link) { return ValidateName(link.name); },
@@ -185,14 +186,28 @@ Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operatio
   return operation;
 }
 
-Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode) {
+Status CheckSetAttributes(const SetAttributesOperation& operation, const Inode& inode) {
   if (operation.derivation) {
-    return ApplySetAttributes(HIVEFS_TRY(ResolveDerivation(operation, inode)), inode);
+    return CheckSetAttributes(HIVEFS_TRY(ResolveDerivation(operation, inode)), inode);
   }
   if (operation.size && !inode.IsRegularFile()) {
     return Status::FromErrno(inode.IsDirectory() ? EISDIR : EINVAL);
   }
-  HIVEFS_TRY(ApplyXattrChanges(operation.xattrs, inode));
+  return CheckXattrChanges(operation.xattrs, inode);
+}
+
+Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode) {
+  if (operation.derivation) {
+    return ApplySetAttributes(HIVEFS_TRY(ResolveDerivation(operation, inode)), inode);
+  }
+  HIVEFS_TRY(CheckSetAttributes(operation, inode));
+  for (const XattrChange& change : operation.xattrs) {
+    if (change.value) {
+      inode.xattrs[change.name] = *change.value;
+    } else {
+      inode.xattrs.erase(change.name);
+    }
+  }
   Attributes& attributes = inode.attributes;
   if (operation.permissions) {
     attributes.mode = (attributes.mode & S_IFMT) | (*operation.permissions & ALLPERMS);

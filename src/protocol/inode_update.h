@@ -37,6 +37,9 @@ bool KeepsLaterChangeTime(const Operation& operation);
 Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
                                                  const Inode& inode);
 
+// Returns what ApplySetAttributes would.
+Status CheckSetAttributes(const SetAttributesOperation& operation, const Inode& inode);
+
 // These leave the file map and mapped_bytes to the caller. On an error, `inode` is unchanged.
 Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode);
 void ApplyWriteAttributes(const WriteOperation& operation, Inode& inode);

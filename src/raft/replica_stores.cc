@@ -7,6 +7,13 @@
 namespace hivefs {
 namespace {
 
+// One move of a cursor over this many deleted rows makes their range sparse.
+constexpr uint64_t kMinSparseSkippedCount = 64;
+// The range also takes in some later rows. A buffered row can precede the deletions that the
+// store's cursor has stepped over, and the gaps after those rows are likely to be long too.
+constexpr uint64_t kSkippedCountPerIndexedKey = 8;
+constexpr uint64_t kMaxIndexedKeysPerRange = 1024;
+
 class PrefixRemovingIterator final : public KeyValueIterator {
  public:
   PrefixRemovingIterator(std::unique_ptr<KeyValueIterator> inner, size_t prefix_size)
@@ -35,6 +42,11 @@ class EmptyIterator final : public KeyValueIterator {
 RaftReplicaStores::PrefixedStore::PrefixedStore(RaftReplicaStores& owner, RaftKeySpace space)
     : owner_(owner) {
   SetSpace(space);
+}
+
+void RaftReplicaStores::PrefixedStore::SetSpace(RaftKeySpace space) {
+  prefix_ = MakeRaftDataPrefix(owner_.shard_, space);
+  sparse_ranges_.Clear();
 }
 
 std::string_view RaftReplicaStores::PrefixedStore::AddPrefix(std::string_view key) {
@@ -68,14 +80,56 @@ void RaftReplicaStores::PrefixedStore::ScanBufferedRows(std::string_view begin,
 
 void RaftReplicaStores::PrefixedStore::VisitRows(std::string_view begin, std::string_view end,
                                                  bool reads_store, Visitor visitor) {
-  const std::string full_begin = MakeKey(prefix_, begin);
   const std::string full_end = GetRangeEnd(end);
-  if (full_begin >= full_end) return;
+  for (std::string position = MakeKey(prefix_, begin); position < full_end;) {
+    SparseRangeIndex::Part part = sparse_ranges_.FindFirstPart(position, full_end);
+    if (!part.is_indexed && !VisitCursorRows(std::move(position), part.end, reads_store, visitor))
+      return;
+    position = std::move(part.end);
+    if (!part.ends_at_live_key) continue;
+    const std::string_view key = std::string_view(position).substr(prefix_.size());
+    if (const std::optional<std::string> value = Get(key); value && !visitor(key, *value)) return;
+    position.push_back('\0');
+  }
+}
+
+std::unique_ptr<KeyValueIterator> RaftReplicaStores::PrefixedStore::OpenCursor(
+    std::string_view begin, std::string_view end, bool reads_store) {
   std::unique_ptr<KeyValueIterator> row =
-      reads_store ? owner_.store_.Scan(full_begin, full_end) : std::make_unique<EmptyIterator>();
-  row = owner_.previous_buffer_->MergeInto(std::move(row), full_begin, full_end);
-  row = owner_.buffer_->MergeInto(std::move(row), full_begin, full_end);
-  while (row->IsValid() && visitor(row->key().substr(prefix_.size()), row->value())) row->Next();
+      reads_store ? owner_.store_.Scan(begin, end) : std::make_unique<EmptyIterator>();
+  row = owner_.previous_buffer_->MergeInto(std::move(row), begin, end);
+  return owner_.buffer_->MergeInto(std::move(row), begin, end);
+}
+
+bool RaftReplicaStores::PrefixedStore::VisitCursorRows(std::string begin, std::string_view end,
+                                                       bool reads_store, Visitor visitor) {
+  std::unique_ptr<KeyValueIterator> row = OpenCursor(begin, end, reads_store);
+  if (!reads_store && row->GetSkippedCount() >= kMinSparseSkippedCount) {
+    reads_store = true;  // Only a complete scan can index the range.
+    row = OpenCursor(begin, end, reads_store);
+  }
+  bool continues = true;
+  uint64_t skipped_count = 0;
+  std::vector<std::string> live_keys;  // Of the sparse range that starts at `begin`.
+  size_t max_key_count = 0;            // 0 outside a sparse range.
+  for (;; row->Next()) {
+    const uint64_t gap_length = row->GetSkippedCount() - skipped_count;
+    skipped_count += gap_length;
+    if (reads_store && max_key_count == 0 && gap_length >= kMinSparseSkippedCount)
+      max_key_count = std::min(gap_length / kSkippedCountPerIndexedKey, kMaxIndexedKeysPerRange);
+    if (!row->IsValid()) break;
+    continues = continues && visitor(row->key().substr(prefix_.size()), row->value());
+    if (max_key_count > 0) {
+      live_keys.emplace_back(row->key());
+      if (live_keys.size() < max_key_count) continue;
+      max_key_count = 0;
+      sparse_ranges_.AddRange(begin, MakeKey(row->key(), '\0'), std::exchange(live_keys, {}));
+    }
+    if (!continues) return false;
+    begin.assign(row->key()).push_back('\0');
+  }
+  if (max_key_count > 0) sparse_ranges_.AddRange(begin, std::string(end), std::move(live_keys));
+  return continues;
 }
 
 std::unique_ptr<KeyValueIterator> RaftReplicaStores::PrefixedStore::OpenIterator(
@@ -100,7 +154,9 @@ void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
   HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
                "the replicated store is written outside Apply");
   if (this == &owner_.replicated_) owner_.RecordStateChange();
-  owner_.GetMutableBuffer().SetValue(AddPrefix(key), value);
+  const std::string_view full_key = AddPrefix(key);
+  sparse_ranges_.UpdateKey(full_key, value.has_value());
+  owner_.GetMutableBuffer().SetValue(full_key, value);
 }
 
 RaftReplicaStores::RaftReplicaStores(Environment& environment, KeyValueStore& store, ShardId shard,

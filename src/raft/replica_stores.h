@@ -6,6 +6,7 @@
 
 #include "io/environment.h"
 #include "raft/rpc.h"
+#include "raft/sparse_range_index.h"
 #include "raft/state_machine.h"
 #include "raft/store_keys.h"
 #include "raft/write_buffer.h"
@@ -63,18 +64,24 @@ class RaftReplicaStores {
     void Delete(std::string_view key) override;
     void MarkAbsent(std::string_view key) override;
 
-    void SetSpace(RaftKeySpace space) { prefix_ = MakeRaftDataPrefix(owner_.shard_, space); }
+    void SetSpace(RaftKeySpace space);
 
    private:
     // The result is valid until the next call.
     std::string_view AddPrefix(std::string_view key);
     std::string GetRangeEnd(std::string_view end) const;
     void VisitRows(std::string_view begin, std::string_view end, bool reads_store, Visitor visitor);
+    // Both take full keys. The second returns false if `visitor` has ended the scan.
+    std::unique_ptr<KeyValueIterator> OpenCursor(std::string_view begin, std::string_view end,
+                                                 bool reads_store);
+    bool VisitCursorRows(std::string begin, std::string_view end, bool reads_store,
+                         Visitor visitor);
     void SetValue(std::string_view key, RaftWriteBuffer::Value value);
 
     RaftReplicaStores& owner_;
     std::string prefix_;
     std::string full_key_;
+    SparseRangeIndex sparse_ranges_;  // Of full keys.
   };
 
   RaftKeySpace GetStagingSpace() const;

@@ -34,6 +34,7 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
   std::string_view value() const override {
     return changed_value_ ? *changed_value_ : earlier_->value();
   }
+  uint64_t GetSkippedCount() const override { return skipped_count_ + earlier_->GetSkippedCount(); }
 
  private:
   // Skips the deleted and the overwritten rows.
@@ -45,6 +46,7 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
       }
       changed_value_ = rows_.at(*change_).GetValue();
       if (changed_value_) return;  // Many scans end here, and need not advance the store's cursor.
+      ++skipped_count_;
       if (std::exchange(hides_earlier_row_, false)) earlier_->Next();
     }
   }
@@ -55,6 +57,7 @@ class RaftWriteBuffer::MergingIterator final : public KeyValueIterator {
   const absl::btree_set<std::string_view>::const_iterator end_;
   Value changed_value_;             // Set if the current row is the buffer's.
   bool hides_earlier_row_ = false;  // `earlier_` is at the key of the current row.
+  uint64_t skipped_count_ = 0;
 };
 
 std::optional<RaftWriteBuffer::Value> RaftWriteBuffer::FindValue(std::string_view key) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/leader/audit_source.h"
+#include "metadata/leader/commit_splitter.h"
 #include "metadata/leader/cut_service.h"
 #include "metadata/leader/executor.h"
 #include "metadata/leader/mirror_service.h"
@@ -61,6 +62,8 @@ class Leader {
     } else if constexpr (std::is_same_v<Request, GetLoggedLevelsRequest>) {
       co_return context_.tables.levels();
     } else if constexpr (std::is_same_v<Request, CommitRequest>) {
+      while (std::optional<CommitRequest> part = SplitCommit(context_.tables, request))
+        HIVEFS_CO_TRY(co_await context_.Propose(*std::move(part)));
       CommitReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(request)));
       reply.is_metadata_full = space_.IsExhausted();
       co_return reply;

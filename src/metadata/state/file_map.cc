@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxPageRunCount = 64;
 constexpr size_t kMaxPageExtentCount = 1024;
-constexpr size_t kMaxRemovedPageCount = 256;
 constexpr size_t kMaxCountedPageCount = 2048;
 constexpr size_t kMaxMovedPageCount = 64;
 
@@ -268,17 +267,6 @@ class PageWindow {
   std::vector<Page> pages_;
 };
 
-bool HasManyPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end) {
-  size_t page_count = 0;
-  for (const Segment& segment : ListSegments(inode)) {
-    if (segment.begin >= end) break;
-    ScanPages(tables, inode.id, segment, begin, [&](const Page& page) {
-      return ++page_count <= kMaxRemovedPageCount && page.back().GetEnd() < end;
-    });
-  }
-  return page_count > kMaxRemovedPageCount;
-}
-
 // Afterwards no page has extents on both sides of `offset`.
 void SplitPage(Tables& tables, Inode& inode, const Segment& segment, uint64_t offset) {
   Page page;
@@ -392,7 +380,7 @@ void ReplaceRange(Tables& tables, Inode& inode, const RangeUpdate& update, PageW
     const bool may_detach =
         tables.has_rules(RuleVersion::k3) ? HasHoles(update) : update.extents.empty();
     if (may_detach) window.Flush();
-    if (may_detach && HasManyPages(tables, inode, update.offset, end)) {
+    if (may_detach && CountPages(tables, inode, update.offset, end) > kMaxRemovedPageCount) {
       DetachRange(tables, inode, update.offset, end);
       if (update.extents.empty()) return;
     }
@@ -452,12 +440,27 @@ std::vector<std::pair<std::string, std::string>> ListPageKeyRanges(const Inode& 
 
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
   ExtentCollector collector(inode, offset, max_count);
+  bool needs_pages = true;
   for (const auto& [begin, end] : ListPageKeyRanges(inode, offset)) {
     tables.Scan<ExtentPage>(begin, end, [&](std::string_view /*key*/, const ExtentPage& page) {
-      return collector.AddPage(page);
+      return needs_pages = collector.AddPage(page);
     });
+    if (!needs_pages) break;
   }
   return collector.TakeReply();
+}
+
+size_t CountPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end) {
+  size_t page_count = 0;
+  for (const Segment& segment : ListSegments(inode)) {
+    if (segment.begin >= end || page_count > kMaxRemovedPageCount) break;
+    ScanEncodedPages(tables, inode.id, segment, begin,
+                     [&](std::string_view key, std::string_view /*value*/) {
+                       return ++page_count <= kMaxRemovedPageCount &&
+                              ParseKeyPart<uint64_t>(key, kThirdPartOffset) < end;
+                     });
+  }
+  return page_count;
 }
 
 void ReplaceExtents(Tables& tables, Inode& inode, std::span<const RangeUpdate> updates) {

@@ -9,6 +9,9 @@
 
 namespace hivefs::metadata {
 
+// A hole with more pages is detached.
+inline constexpr size_t kMaxRemovedPageCount = 256;
+
 // Builds the reply to a GetExtentsRequest from the inode and its pages, in file order.
 class ExtentCollector {
  public:
@@ -31,6 +34,9 @@ std::vector<std::pair<std::string, std::string>> ListPageKeyRanges(const Inode& 
                                                                    uint64_t offset);
 
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count);
+
+// Counts the pages that a change of [begin, end) reads. It stops above kMaxRemovedPageCount.
+size_t CountPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end);
 
 // The pages of a long hole are only detached, which bounds the work of one command. If they and the
 // remaining pages are both too many to count, mapped_bytes includes them until their removal, and a

@@ -9,7 +9,7 @@ JournalId FindAwaitedJournal(Tables& tables, const StoredEntry& entry) {
   if (!entry.last_record) return {};
   const auto [journal, sequence] = *entry.last_record;
   if (tables.GetJournal(journal).watermark >= sequence) return {};
-  const bool is_owned = tables.FindInode(entry.inode).value_or(Inode{}).owner.journal == journal;
+  const bool is_owned = tables.ShareInode(entry.inode)->owner.journal == journal;
   return is_owned ? journal : JournalId{};
 }
 
@@ -45,10 +45,9 @@ void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
   const std::optional<StoredEntry> entry = tables.FindEntry(inode.parent, inode.name);
   if (!entry || entry->inode != inode.id || !FindAwaitedJournal(tables, *entry)) return;
   // Other hosts may cache the directory's attributes, so its time stays.
-  const UnlinkOperation unlink{
-      .parent = inode.parent,
-      .name = inode.name,
-      .time = tables.FindInode(inode.parent).value_or(Inode{}).attributes.modify_time};
+  const UnlinkOperation unlink{.parent = inode.parent,
+                               .name = inode.name,
+                               .time = tables.ShareInode(inode.parent)->attributes.modify_time};
   // A request can name a directory as its incomplete file. That entry stays.
   const Result<Plan> plan = PlanOperation(unlink, {*entry}, {});
   if (plan.ok()) ApplySteps(tables, inode.owner.journal, plan->steps);

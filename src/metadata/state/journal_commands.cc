@@ -121,6 +121,7 @@ Status ApplyRecord(ShardState& state, const CommitRequest& command, const Record
 
 // Advances the watermark of `journal` over each applied record.
 Status ApplyRecords(ShardState& state, const CommitRequest& command, JournalState& journal) {
+  const auto deferral = state.tables.DeferInodeWrites();
   Sequence& watermark = journal.watermark;
   for (const Record& record : command.records) {
     if (record.sequence <= watermark) continue;

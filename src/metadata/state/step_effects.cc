@@ -49,7 +49,7 @@ Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
 }
 
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
-  std::optional<Inode> found = tables.FindInode(GetSubject(step));
+  std::optional<Inode> found = tables.TakeInode(GetSubject(step));
   if (!found) return;  // See QueueRepairs.
   Inode& inode = *found;
   if (inode.sole_writer != journal) inode.sole_writer = {};

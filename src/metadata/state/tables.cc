@@ -9,14 +9,18 @@ namespace {
 constexpr ptrdiff_t kMinNettedDeltaCount = 16;
 // Of each generation. It exceeds the number of files that all hosts are writing in one directory.
 constexpr size_t kMaxCachedInodeCount = 2048;
-// The cache is bounded by count, and extended attributes can be large.
-constexpr size_t kMaxCachedXattrBytes = 512;
+constexpr uint64_t kMaxCachedXattrBytes = 4 * kMiB;  // Of each generation.
 constexpr size_t kMaxCachedJournalCount = 4096;
 constexpr uint64_t kMaxLostSerialCount = uint64_t{1} << 36;
 constexpr uint64_t kSerialClockPeriod = uint64_t{1} << 24;
 constexpr int64_t kCounterOriginSeconds = 1'767'225'600;  // 2026.
 // 2060. With up to 16 losses, inode numbers stay below 2^53, and so are exact as doubles.
 constexpr int64_t kMaxCounterSeconds = 2'840'140'800;
+
+uint64_t EstimateXattrMemory(const Inode& inode) {
+  constexpr uint64_t kMapNodeBytes = 112;
+  return CountXattrBytes(inode.xattrs) + (inode.xattrs.size() * kMapNodeBytes);
+}
 
 // An Inode with id 0 stands for an absent one.
 bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
@@ -67,6 +71,7 @@ void Tables::Reload() {
   stored_summary_ = EncodeToString(summary_);
   inode_cache_.clear();
   old_inode_cache_.clear();
+  cached_xattr_bytes_ = 0;
   max_inode_ = MakeInodeId(summary_.next_serial, 0);
   // Only a damaged store has an unallocated inode, which fsck must be able to read.
   if (!ListInodes(MakeKey(kInodeTag), max_inode_, 1).empty()) max_inode_ = {UINT64_MAX};
@@ -131,6 +136,8 @@ std::vector<InodeId> Tables::ListInodes(const std::string& prefix, InodeId after
 
 std::shared_ptr<const Inode> Tables::ShareInode(InodeId id) {
   static const auto kAbsentInode = std::make_shared<const Inode>();
+  if (const auto deferred = deferred_inodes_.find(id); deferred != deferred_inodes_.end())
+    return deferred->second;
   if (const auto cached = inode_cache_.find(id); cached != inode_cache_.end()) {
     return cached->second;
   }
@@ -145,6 +152,16 @@ std::optional<Inode> Tables::FindInode(InodeId id) {
   return inode->id ? std::optional(*inode) : std::nullopt;
 }
 
+std::optional<Inode> Tables::TakeInode(InodeId id) {
+  const auto deferred = deferred_inodes_.find(id);
+  if (deferred == deferred_inodes_.end() || deferred->second.use_count() > 1) return FindInode(id);
+  // This command has already saved the inode for the snapshots.
+  auto xattrs = std::exchange(deferred->second->xattrs, {});
+  Inode inode = *deferred->second;
+  inode.xattrs = std::move(xattrs);
+  return inode;
+}
+
 void Tables::PutInode(Inode inode) {
   inode.version = GetVersion();
   if (!inode.owner.journal) inode.ExposeUnfinishedAppend(GetVersion());
@@ -153,9 +170,24 @@ void Tables::PutInode(Inode inode) {
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   versions_.PrepareInodeWrite(*stored);
   if (inode.IsProjectRoot()) root_permissions_.PrepareWrite(inode.id, inode);
-  store_.Put(MakeKey(kInodeTag, inode.id), EncodeToString(inode));
   max_inode_ = std::max(max_inode_, inode.id);
-  CacheInode(std::make_shared<const Inode>(std::move(inode)));
+  auto changed = std::make_shared<Inode>(std::move(inode));
+  if (defers_inode_writes_ && !changed->xattrs.empty()) {
+    deferred_inodes_[changed->id] = changed;
+  } else {
+    deferred_inodes_.erase(changed->id);
+    WriteInode(std::move(changed));
+  }
+}
+
+void Tables::WriteInode(std::shared_ptr<const Inode> inode) {
+  store_.Put(MakeKey(kInodeTag, inode->id), EncodeToString(*inode));
+  CacheInode(std::move(inode));
+}
+
+void Tables::WriteDeferredInodes() {
+  defers_inode_writes_ = false;
+  for (auto& [id, inode] : std::exchange(deferred_inodes_, {})) WriteInode(std::move(inode));
 }
 
 void Tables::DeleteInode(const Inode& inode) {
@@ -188,18 +220,19 @@ bool Tables::HasDetachedPages(InodeId id) {
 }
 
 std::shared_ptr<const Inode> Tables::CacheInode(std::shared_ptr<const Inode> inode) {
-  if (inode_cache_.size() >= kMaxCachedInodeCount) {
+  if (inode_cache_.size() >= kMaxCachedInodeCount || cached_xattr_bytes_ >= kMaxCachedXattrBytes) {
     old_inode_cache_ = std::exchange(inode_cache_, {});
+    cached_xattr_bytes_ = 0;
   }
-  if (CountXattrBytes(inode->xattrs) <= kMaxCachedXattrBytes) {
-    inode_cache_[inode->id] = inode;
-  } else {
-    UncacheInode(inode->id);
-  }
+  std::shared_ptr<const Inode>& cached = inode_cache_[inode->id];
+  if (cached) cached_xattr_bytes_ -= EstimateXattrMemory(*cached);
+  cached_xattr_bytes_ += EstimateXattrMemory(*inode);
+  cached = inode;
   return inode;
 }
 
 void Tables::UncacheInode(InodeId id) {
+  deferred_inodes_.erase(id);
   inode_cache_.erase(id);
   old_inode_cache_.erase(id);
 }

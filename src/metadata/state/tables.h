@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/codec.h"
@@ -104,8 +105,17 @@ class Tables {
   std::optional<Inode> FindInode(InodeId id);
   // The same without a copy. The result has id 0 if the inode is absent.
   std::shared_ptr<const Inode> ShareInode(InodeId id);
+  // FindInode for a change that ends with PutInode. If the write of the inode is deferred, it moves
+  // the xattrs into the result, so other readers miss them until that call.
+  std::optional<Inode> TakeInode(InodeId id);
   // Sets the inode's version.
   void PutInode(Inode inode);
+  // While the result exists, an inode with xattrs is encoded only once, however often it changes.
+  // Meanwhile only the methods for inodes may read such a row.
+  [[nodiscard]] auto DeferInodeWrites() {
+    defers_inode_writes_ = true;
+    return absl::Cleanup([this] { WriteDeferredInodes(); });
+  }
   void DeleteInode(const Inode& inode);
   // Also knows the project of a removed inode that has detached pages, or that was a project's
   // root. Returns kRootProject for any other absent inode.
@@ -171,6 +181,8 @@ class Tables {
                            is_deletion);
   }
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
+  void WriteInode(std::shared_ptr<const Inode> inode);
+  void WriteDeferredInodes();
   std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
   void UncacheInode(InodeId id);
   bool HasDetachedPages(InodeId id);
@@ -188,6 +200,9 @@ class Tables {
   // Two generations; the first takes precedence.
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> inode_cache_;
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> old_inode_cache_;
+  uint64_t cached_xattr_bytes_ = 0;  // The memory of those that the first generation has received.
+  bool defers_inode_writes_ = false;
+  std::map<InodeId, std::shared_ptr<Inode>> deferred_inodes_;  // They precede the cache.
   absl::flat_hash_map<JournalId, JournalState> journal_cache_;
   // Built on demand. It can still list a journal that has departed or changed its host name.
   std::optional<absl::flat_hash_map<std::string, std::set<JournalId>>> journals_by_host_;

@@ -8,8 +8,7 @@ namespace hivefs::metadata {
 
 Status CheckAttributeStep(const Inode& inode, const SetAttributesOperation& change) {
   HIVEFS_TRY(ValidateOperation(change));
-  Inode changed = inode;
-  return ApplySetAttributes(change, changed);
+  return CheckSetAttributes(change, inode);
 }
 
 void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
