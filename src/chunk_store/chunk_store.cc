@@ -30,6 +30,12 @@ bool IsDiskFailure(const Status& status) {
   return !status.ok() && std::ranges::count(kResourceErrors, status.ToErrno()) == 0;
 }
 
+KeyValueWorkspace GetStoreWorkspace(KeyValueStore& store) {
+  const KeyValueWorkspace workspace = store.GetWorkspace();
+  const uint64_t buffered_bytes = *store.buffered_bytes;
+  return {workspace.flush_bytes + buffered_bytes, workspace.total_bytes + buffered_bytes};
+}
+
 class ChunkStoreImpl final : public ChunkStore {
  public:
   ChunkStoreImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
@@ -40,7 +46,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   Task<Status> Start(KeyValueStore& store) {
     HIVEFS_CO_TRY(co_await node_.runs.GetDisk().CreateDirectories(node_.runs.GetPath()));
-    UpdateWorkspace();
+    node_.temporary_space->SetWorkspaceSource([&store] { return GetStoreWorkspace(store); });
     ContainerTable& containers = node_.containers;
     std::vector<Task<Status>> recoveries;
     recoveries.reserve(containers.GetDiskCount());
@@ -118,6 +124,8 @@ class ChunkStoreImpl final : public ChunkStore {
   }
 
   ContainerTable& GetContainerTable() override { return node_.containers; }
+
+  std::shared_ptr<TemporarySpace> GetTemporarySpace() override { return node_.temporary_space; }
 
   void SetUploadProbeRound(uint64_t round) override { node_.upload_credits.SetProbeRound(round); }
 
@@ -248,9 +256,10 @@ class ChunkStoreImpl final : public ChunkStore {
   }
 
   void UpdateWorkspace() {
-    const KeyValueWorkspace workspace = store_.GetWorkspace();
-    node_.temporary_space->SetStoreWorkspace(workspace);
-    node_.containers.SetStoreWorkspace(workspace.total_bytes + node_.runs.GetWorkspaceBytes());
+    node_.containers.SetStoreWorkspace(GetStoreWorkspace(store_).total_bytes +
+                                       node_.runs.GetWorkspaceBytes());
+    const FirstDiskLevel level = node_.containers.GetSpace().first_disk_level;
+    node_.runs.SetSpaceShort(level != FirstDiskLevel::kAvailable);
   }
 
   ChunkSpace MeasureSpace() {

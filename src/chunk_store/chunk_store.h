@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "io/temporary_space.h"
 #include "node_status/node_status_cache.h"
 #include "protocol/chunk_admin.h"
 #include "raft/state_machine.h"
@@ -62,6 +63,8 @@ class ChunkStore {
   // Starts to use `directory`, which has no container, as the next disk of GetContainerTable.
   virtual void AddDisk(std::string directory, DiskSpace space) = 0;
   virtual ContainerTable& GetContainerTable() = 0;
+  // The budget of the first disk, which the node's other components share.
+  virtual std::shared_ptr<TemporarySpace> GetTemporarySpace() = 0;
 
   // See SyncNodeRequest::upload_probe_round.
   virtual void SetUploadProbeRound(uint64_t round) = 0;

@@ -19,6 +19,10 @@ constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
 constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
 constexpr size_t kMoveWindowCount = 512;
 constexpr Duration kCompactionRetryInterval = 30s;
+constexpr Duration kMergeWaitTimeout = 20s;
+constexpr Duration kMergePollInterval = 100ms;
+// A new location is in the store's log and in a run, and then in the output of a merge.
+constexpr uint64_t kIndexBytesPerMovedCopy = 150;
 // A drain moves this much in one pass, so that new garbage does not wait for all of it.
 constexpr uint64_t kMaxDrainedBytesPerPass = 8 * kGiB;
 // A restart reads one header for each group written since the last flush.
@@ -155,6 +159,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   co_await verifier_.DetectLosses();
   if (is_urgent) retry_times_.clear();
+  awaits_merges_ = is_urgent;
   const ChunkSpace space = node_.containers.GetSpace();
   const double max_live_fraction = SelectMaxLiveFraction(space, is_urgent);
   const bool is_nearly_full = IsNearlyFull(space);
@@ -196,7 +201,7 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
       co_await RemoveEmptyContainers();
       moved_bytes = 0;
     }
-    co_await EvacuateContainer(container.id, MoveCopies<&ContainerWriterSet::AppendRecords>);
+    co_await EvacuateContainer(container, MoveCopies<&ContainerWriterSet::AppendRecords>);
     moved_bytes += container.live_bytes;
   }
   if (!due.empty()) co_await RemoveEmptyContainers();
@@ -292,7 +297,7 @@ Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
       co_await VerifyContainers({container}, is_urgent || blocks_writers);
       if (!verifier_.IsVerified(container.id)) break;
     }
-    co_await EvacuateContainer(container.id, MoveCopies<&ContainerWriterSet::AppendToLaterDisks>);
+    co_await EvacuateContainer(container, MoveCopies<&ContainerWriterSet::AppendToLaterDisks>);
     if (table.GetLiveBytes(container.id) != 0) {
       retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
       if (node_.background_writers.GetFailedLaterAppendCount() != failure_count)
@@ -308,13 +313,38 @@ Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
   if (evacuated_bytes > 0) co_await RemoveEmptyContainers();
 }
 
-Task<> ContainerCompactor::EvacuateContainer(ContainerId container, CopyVisitor move_copies) {
+// Moving tiny chunks adds more to the index than it frees, until the next merge of the whole table.
+Task<bool> ContainerCompactor::WaitForEvacuationSpace(const ContainerSummary& container,
+                                                      size_t record_count) {
+  const bool has_one_disk = node_.containers.CountWorkingDisks() == 1;
+  const uint64_t freed_bytes =
+      container.size - (has_one_disk ? std::min(container.size, container.live_bytes) : 0);
+  const uint64_t index_bytes = record_count * kIndexBytesPerMovedCopy;
+  if (freed_bytes < index_bytes) {
+    for (const TimePoint deadline = GetTime() + kMergeWaitTimeout;
+         node_.runs.IsMergeShortOfSpace();) {
+      awaits_merges_ = awaits_merges_ && GetTime() < deadline;
+      if (!awaits_merges_) co_return false;
+      co_await SleepFor(kMergePollInterval);
+    }
+  }
+  // Relief of a full first disk must proceed, if it frees more than it takes.
+  if (!has_one_disk && container.is_on_first_disk && freed_bytes >= index_bytes) co_return true;
+  SpaceReservation reservation(node_.temporary_space, ReservationKind::kReclamation);
+  co_return (
+      co_await reservation.ReserveBytes(index_bytes + (has_one_disk ? container.live_bytes : 0)))
+      .ok();
+}
+
+Task<> ContainerCompactor::EvacuateContainer(ContainerSummary summary, CopyVisitor move_copies) {
+  const ContainerId container = summary.id;
   const Result<std::shared_ptr<File>> file = co_await node_.containers.OpenContainer(container);
   Result<ContainerContents> contents = ContainerContents();
   if (file.ok()) contents = co_await ScanContainer(*file, container);
   if (contents.status().code() == ErrorCode::kUnsupportedVersion) co_return;
   std::span<const ScannedRecord> records;
   if (contents.ok()) records = contents->records;
+  if (!co_await WaitForEvacuationSpace(summary, records.size())) co_return;
   // One unreadable copy keeps the container, so moving the others would only use up the reserves.
   const ContainerTable& table = node_.containers;
   if (table.GetLiveBytes(container) > table.GetSpace().available_bytes) {

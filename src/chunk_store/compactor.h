@@ -43,7 +43,8 @@ class ContainerCompactor {
   Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);
   Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
   Task<> RelieveFirstDisk(bool is_urgent);
-  Task<> EvacuateContainer(ContainerId container, CopyVisitor move_copies);
+  Task<bool> WaitForEvacuationSpace(const ContainerSummary& container, size_t record_count);
+  Task<> EvacuateContainer(ContainerSummary summary, CopyVisitor move_copies);
   // These two return the sum of the results of `visit`.
   Task<uint64_t> VisitRecords(ContainerId container, std::span<const ScannedRecord> records,
                               CopyVisitor visit);
@@ -60,6 +61,7 @@ class ContainerCompactor {
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
   TimePoint relief_retry_time_;  // Set when no disk after the first accepts an append.
+  bool awaits_merges_ = false;   // In an urgent pass, until one wait has timed out.
   uint64_t flushed_group_count_ = 0;
   // A container with a damaged record stays until that is repaired or deleted.
   std::map<ContainerId, TimePoint> retry_times_;

@@ -80,7 +80,7 @@ Task<Result<std::shared_ptr<CopyAuditor::Window>>> CopyAuditor::VerifyWindow(
   if (mean_size > kMaxGapBytes) max_copy_count = std::min(max_copy_count, GetPartitionCopyCount());
   const uint64_t expected_count =
       std::clamp<uint64_t>(shard_.copies.GetCopyCount(), 1, max_copy_count);
-  CopyPartitions partitions(shard_.node.environment.GetDisk(), shard_.node.options.spill_directory,
+  CopyPartitions partitions(shard_.node.temporary_space, shard_.node.options.spill_directory,
                             ((expected_count - 1) / GetPartitionCopyCount()) + 1);
   const auto window = std::make_shared<Window>(request.after_hash, request.after_hash);
   uint64_t copy_count = 0;

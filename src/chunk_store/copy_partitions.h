@@ -13,8 +13,9 @@ class CopyPartitions {
  public:
   using Copy = std::pair<ChunkHash, ChunkLocation>;
 
-  CopyPartitions(Disk& disk, std::string spill_directory, size_t partition_count)
-      : file_(disk, std::move(spill_directory)), partitions_(partition_count) {}
+  CopyPartitions(const std::shared_ptr<TemporarySpace>& space, std::string spill_directory,
+                 size_t partition_count)
+      : file_(space->GetDisk(), std::move(spill_directory), space), partitions_(partition_count) {}
 
   // All calls precede the first TakePartition.
   Task<Status> AddCopies(std::span<const Copy> copies);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -55,6 +56,10 @@ class KeyValueStore {
   // Returns the disk space of deleted keys, unless they are a small part of a large store.
   virtual Future<Status> Compact() = 0;
   virtual KeyValueWorkspace GetWorkspace() { return {}; }
+
+  // The users of the store count here what they will write to it before its next flush.
+  const std::shared_ptr<std::atomic<uint64_t>> buffered_bytes =
+      std::make_shared<std::atomic<uint64_t>>();
 };
 
 struct KeyValueOptions {

@@ -174,6 +174,10 @@ class RocksDbStore final : public KeyValueStore {
     // memtable_insert_hint_per_batch must stay off: in RocksDB 7.8, concurrent batches with
     // range deletions then corrupt the memtable.
     ExitOnError(database_->Write(options, &changes));
+    for (const auto& [begin, end] : batch.deleted_ranges) {
+      compaction_thread_.Post(
+          [this, begin, end] { std::ignore = CompactDeletedRange(begin, end); });
+    }
   }
 
   Future<Status> Flush() override {
@@ -193,8 +197,7 @@ class RocksDbStore final : public KeyValueStore {
     const uint64_t compacted_file_bytes =
         file_bytes <= kLowerLevelCompactionBytes
             ? file_bytes
-            : std::min(file_bytes,
-                       GetLevel0CompactionBytes(*database_) + kLowerLevelCompactionBytes);
+            : std::min(file_bytes, GetRecentLevel0CompactionBytes() + kLowerLevelCompactionBytes);
     // The memtables are written twice: by their flush, and by the next compaction.
     return {memtable_bytes, (2 * memtable_bytes) + compacted_file_bytes};
   }
@@ -202,12 +205,7 @@ class RocksDbStore final : public KeyValueStore {
   Future<Status> Compact() override {
     return compaction_thread_.Submit([this] {
       if (!IsFullCompactionWorthwhile(*database_)) return Status();
-      rocksdb::CompactRangeOptions options;
-      options.exclusive_manual_compaction = false;
-      options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-      const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
-      if (status.IsCorruption()) ExitOnError(status);
-      return ConvertStatus(status, database_->GetName());
+      return CompactRange(nullptr, nullptr);
     });
   }
 
@@ -263,6 +261,35 @@ class RocksDbStore final : public KeyValueStore {
     uint64_t skipped_count_ = 0;
   };
 
+  // The statistics of the levels visit every file while they hold RocksDB's mutex.
+  uint64_t GetRecentLevel0CompactionBytes() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now >= level0_expiry_time_.load()) {
+      level0_compaction_bytes_ = GetLevel0CompactionBytes(*database_);
+      level0_expiry_time_ = now + 1s;
+    }
+    return level0_compaction_bytes_;
+  }
+
+  Status CompactRange(const rocksdb::Slice* begin, const rocksdb::Slice* end) {
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    const rocksdb::Status status = database_->CompactRange(options, begin, end);
+    if (status.IsCorruption()) ExitOnError(status);
+    return ConvertStatus(status, database_->GetName());
+  }
+
+  // RocksDB gives a range deletion no priority, and nothing writes to the range of a removed
+  // replica again, so its rows could stay for weeks.
+  Status CompactDeletedRange(const rocksdb::Slice& begin, const rocksdb::Slice& end) {
+    constexpr uint64_t kMinCompactedBytes = 16 * kMiB;
+    const rocksdb::Range range(begin, end);
+    uint64_t byte_count = 0;
+    std::ignore = database_->GetApproximateSizes(&range, 1, &byte_count);
+    return byte_count < kMinCompactedBytes ? Status() : CompactRange(&begin, &end);
+  }
+
   void ExitOnError(const rocksdb::Status& status) {
     if (!status.ok()) environment_.ExitWithError(ConvertStatus(status, database_->GetName()));
   }
@@ -272,6 +299,8 @@ class RocksDbStore final : public KeyValueStore {
   RocksDbWriteAdapter& adapter_;  // `database_environment_` owns it.
   const std::unique_ptr<rocksdb::Env> database_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
+  std::atomic<uint64_t> level0_compaction_bytes_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> level0_expiry_time_;
   ThreadPool flush_thread_{"store-flush", 1};
   ThreadPool compaction_thread_{"store-compact", 1};
 };

@@ -14,12 +14,18 @@ Task<Status> ResetSpillDirectory(Disk& disk, std::string directory) {
   co_return Status();
 }
 
+SpillFile::SpillFile(Disk& disk, std::string directory, std::shared_ptr<TemporarySpace> space)
+    : disk_(disk), directory_(std::move(directory)) {
+  if (space) reservation_.emplace(std::move(space), ReservationKind::kOptional);
+}
+
 SpillFile::~SpillFile() {
   file_.reset();  // Closing after the removal would free the blocks on this thread.
   if (!path_.empty()) std::ignore = disk_.RemoveFile(path_);
 }
 
 Task<Result<std::vector<SpillBlock>>> SpillFile::AppendBlocks(BufferList contents) {
+  if (reservation_) HIVEFS_CO_TRY(co_await reservation_->ChargeWrite(GetTotalSize(contents)));
   if (path_.empty()) path_ = fmt::format("{}/{:016x}.spill", directory_, GenerateRandom());
   if (!file_) file_ = HIVEFS_CO_TRY(co_await disk_.OpenFile(path_, {.create = true}));
   const uint64_t offset = size_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/disk.h"
+#include "io/temporary_space.h"
 
 namespace hivefs {
 
@@ -17,7 +17,8 @@ struct SpillBlock {
 // created by the first append, never synced, and removed by the destructor.
 class SpillFile {
  public:
-  SpillFile(Disk& disk, std::string directory) : disk_(disk), directory_(std::move(directory)) {}
+  // The file is charged to `space`, unless that is null.
+  SpillFile(Disk& disk, std::string directory, std::shared_ptr<TemporarySpace> space = nullptr);
   SpillFile(const SpillFile&) = delete;
   SpillFile& operator=(const SpillFile&) = delete;
   ~SpillFile();
@@ -30,6 +31,7 @@ class SpillFile {
  private:
   Disk& disk_;
   const std::string directory_;
+  std::optional<SpaceReservation> reservation_;
   std::string path_;  // Empty before the first append.
   std::shared_ptr<File> file_;
   uint64_t size_ = 0;

@@ -5,12 +5,14 @@ namespace {
 
 constexpr uint64_t kMaxUncheckedBytes = 4 * kMiB;
 
-}  // namespace
-
-void TemporarySpace::SetStoreWorkspace(KeyValueWorkspace workspace) {
-  const MutexLock lock(mutex_);
-  store_workspace_ = workspace;
+uint64_t GetProtectedBytes(ReservationKind kind, const DiskSpace& space, KeyValueWorkspace store) {
+  if (kind == ReservationKind::kReclamation)
+    return store.flush_bytes + (GetReservedBytes(space) / 16);
+  return (kind == ReservationKind::kReplacement ? store.flush_bytes : store.total_bytes) +
+         (GetReservedBytes(space) / 4);
 }
+
+}  // namespace
 
 uint64_t TemporarySpace::GetWrittenBytes() const {
   const MutexLock lock(mutex_);
@@ -33,18 +35,19 @@ Task<Status> SpaceReservation::ReserveBytes(uint64_t byte_count) {
   const DiskSpace disk_space = HIVEFS_CO_TRY(co_await space.disk_.GetSpace(space.directory_));
   const uint64_t added_bytes =
       std::max(reserved_bytes_, written_bytes_ + byte_count) - reserved_bytes_;
+  const uint64_t protected_bytes = GetProtectedBytes(kind_, disk_space, space.get_workspace_());
   const MutexLock lock(space.mutex_);
-  const uint64_t store_bytes = kind_ == TemporaryFileKind::kReplacement
-                                   ? space.store_workspace_.flush_bytes
-                                   : space.store_workspace_.total_bytes;
-  const uint64_t protected_bytes = (GetReservedBytes(disk_space) / 4) + store_bytes;
   const uint64_t free_bytes = disk_space.available_bytes + space.written_bytes_;
   const uint64_t limit_bytes = free_bytes - std::min(free_bytes, protected_bytes);
-  if (space.reserved_bytes_ + added_bytes > limit_bytes) {
+  // A merge that has yet to write its bytes must not block the writers that free space.
+  const uint64_t needed_bytes = kind_ == ReservationKind::kReclamation
+                                    ? space.written_bytes_ + byte_count
+                                    : space.reserved_bytes_ + added_bytes;
+  if (needed_bytes > limit_bytes) {
     ++space.refusal_count_;
     co_return Status::FromErrno(
         ENOSPC, fmt::format("temporary files need {} bytes of the disk of {}, which allows {}",
-                            space.reserved_bytes_ + added_bytes, space.directory_, limit_bytes));
+                            needed_bytes, space.directory_, limit_bytes));
   }
   space.reserved_bytes_ += added_bytes;
   reserved_bytes_ += added_bytes;

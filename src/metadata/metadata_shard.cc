@@ -11,7 +11,8 @@ namespace {
 class MetadataShard final : public StateMachine {
  public:
   MetadataShard(Environment& environment, ShardRouter& router, NodeStatusCache& node_statuses,
-                Replica& replica, std::string spill_directory)
+                Replica& replica, std::string spill_directory,
+                std::shared_ptr<TemporarySpace> temporary_space)
       : state_(replica.GetStore()),
         context_{environment,
                  router,
@@ -19,7 +20,8 @@ class MetadataShard final : public StateMachine {
                  replica,
                  state_.tables,
                  state_.intents,
-                 std::move(spill_directory)} {
+                 std::move(spill_directory),
+                 std::move(temporary_space)} {
     ServeRequests();
   }
 
@@ -150,9 +152,11 @@ class MetadataShard final : public StateMachine {
 
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
                                                   NodeStatusCache& node_statuses, Replica& replica,
-                                                  std::string spill_directory) {
+                                                  std::string spill_directory,
+                                                  std::shared_ptr<TemporarySpace> temporary_space) {
   return std::make_unique<metadata::MetadataShard>(environment, router, node_statuses, replica,
-                                                   std::move(spill_directory));
+                                                   std::move(spill_directory),
+                                                   std::move(temporary_space));
 }
 
 }  // namespace hivefs

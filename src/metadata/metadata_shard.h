@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "io/temporary_space.h"
 #include "node_status/node_status_cache.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
@@ -13,6 +14,7 @@ namespace hivefs {
 // through the router's endpoint. The arguments outlive the result.
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
                                                   NodeStatusCache& node_statuses, Replica& replica,
-                                                  std::string spill_directory);
+                                                  std::string spill_directory,
+                                                  std::shared_ptr<TemporarySpace> temporary_space);
 
 }  // namespace hivefs

@@ -138,6 +138,7 @@ class HiveNode final : public Node {
         .log_directory = first_directory + "/log",
         .spill_directory = options.GetSpillDirectory(),
         .abandoned_directory_prefix = first_directory + "/abandoned-",
+        .temporary_space = components_.chunk_store->GetTemporarySpace(),
         .has_held_replicas = components_.directories.has_held_replicas(),
         .has_restored_disk = components_.restore_detector.is_restored(),
         .last_node_id = components_.restore_detector.last_node_id(),

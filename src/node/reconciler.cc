@@ -307,7 +307,8 @@ Task<Status> Reconciler::OpenReplica(const std::shared_ptr<const ShardMap>& map,
                                 AuditDamage);
     }
     return CreateMetadataShard(parts.environment, *parts.router, *parts.node_statuses, replica,
-                               parts.options.GetSpillDirectory());
+                               parts.options.GetSpillDirectory(),
+                               parts.chunk_store->GetTemporarySpace());
   };
   return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard), create_state_machine);
 }

@@ -19,8 +19,12 @@ struct RaftEntryBatch {
 // needs more of them than the leader's log keeps in memory.
 class RaftEntrySpill {
  public:
-  RaftEntrySpill(Disk& disk, std::string directory, uint64_t batch_bytes)
-      : disk_(disk), directory_(directory), file_(disk, directory), batch_bytes_(batch_bytes) {}
+  RaftEntrySpill(Disk& disk, std::string directory, std::shared_ptr<TemporarySpace> space,
+                 uint64_t batch_bytes)
+      : disk_(disk),
+        directory_(directory),
+        file_(disk, directory, std::move(space)),
+        batch_bytes_(batch_bytes) {}
 
   // Adds the entries after `previous_index`, which is the last index of the previous call, up to
   // `last_index`. Returns false if the disk is too full or too slow, or has failed.

@@ -218,6 +218,11 @@ void RaftGroup::ReceiveMessage(RaftMessage message) {
 
 Task<Status> RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
   const Semaphore::Permit lock = co_await snapshot_page_mutex_.Acquire();
+  // Staged rows count as part of the store, so each page needs only a check.
+  if (services_.options.temporary_space && !page.rows.empty()) {
+    SpaceReservation reservation(services_.options.temporary_space, ReservationKind::kReplacement);
+    HIVEFS_CO_TRY(co_await reservation.ReserveBytes(services_.options.snapshot_page_bytes));
+  }
   HIVEFS_CO_TRY(AcceptSnapshotLeader(page));
   const bool is_complete =
       HIVEFS_CO_TRY(co_await snapshot_receiver_.StagePage(page, stores_, *state_machine_));
@@ -456,6 +461,7 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
   catch_up->index = GetAppliedIndex();
   RaftEntrySpill& spill =
       catch_up->spill.emplace(services_.environment.GetDisk(), services_.options.spill_directory,
+                              services_.options.temporary_space,
                               std::min(kSpillBatchBytes, services_.options.catch_up_entry_bytes));
   const Result<uint64_t> index = co_await SendRaftSnapshot(services_, shard_, *state_machine_,
                                                            *comparer_, target, core_.term());

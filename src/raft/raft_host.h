@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "io/temporary_space.h"
 #include "raft/replica_clone.h"
 #include "raft/replica_status.h"
 #include "raft/state_machine.h"
@@ -21,6 +22,8 @@ struct RaftHostOptions {
   std::string spill_directory;  // Exists.
   // A number completes it to the directory of SetAsideRaftReplica.
   std::string abandoned_directory_prefix;
+  // Limits spill files, staged snapshots and the growth of the log, unless it is null.
+  std::shared_ptr<TemporarySpace> temporary_space;
   // The node has run before. A group of which it is an initial voter, and which the store lacks,
   // has then lost this replica, and is not bootstrapped again.
   bool has_held_replicas = false;

@@ -83,6 +83,11 @@ Task<Status> RaftSharedLog::AddSpareSegment() {
   Segment segment{
       .path = fmt::format("{}/{}{}", options_.log_directory, kSegmentPrefix, next_file_number_),
       .is_permanent = next_file_number_ < kMinSegmentCount};
+  // Without a further segment, a checkpoint frees one. That needs the space of a flush.
+  if (!segment.is_permanent && options_.temporary_space) {
+    SpaceReservation reservation(options_.temporary_space, ReservationKind::kOptional);
+    HIVEFS_CO_TRY(co_await reservation.ReserveBytes(options_.segment_bytes));
+  }
   segment.file =
       HIVEFS_CO_TRY(co_await OpenWrittenFile(disk, segment.path, options_.segment_bytes));
   HIVEFS_CO_TRY(co_await disk.SyncDirectory(options_.log_directory));

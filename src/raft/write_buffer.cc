@@ -6,6 +6,7 @@ namespace {
 constexpr uint64_t kRowOverheadBytes = 96;
 // Most overwrites change only a few variable-length integers.
 constexpr size_t kValueSlackBytes = 8;
+constexpr int64_t kMinReportedBytes = 8192;  // All loops share the counter.
 
 }  // namespace
 
@@ -75,7 +76,10 @@ std::unique_ptr<KeyValueIterator> RaftWriteBuffer::MergeInto(
 
 void RaftWriteBuffer::SetValue(std::string_view key, Value value) {
   auto& [stored_key, row] = FindOrInsertRow(key, /*may_be_stored=*/true);
-  if (!std::exchange(row.is_changed, true)) unsorted_keys_.push_back(stored_key);
+  const bool is_first_change = !std::exchange(row.is_changed, true);
+  if (is_first_change) unsorted_keys_.push_back(stored_key);
+  CountChangedBytes((is_first_change ? key.size() : 0) + value.value_or("").size() -
+                    row.GetValue().value_or("").size());
   row.has_value = value.has_value();
   if (!value) return;
   if (value->size() > row.value_capacity) {
@@ -100,6 +104,7 @@ void RaftWriteBuffer::WriteOnce() {
       if (row.has_value || row.may_be_stored) batch.values[std::string(key)] = row.GetValue();
     }
     if (!batch.values.empty() || !batch.deleted_ranges.empty()) store_.Write(batch);
+    *store_buffered_bytes_ -= std::exchange(reported_bytes_, 0);
   });
 }
 
@@ -115,6 +120,14 @@ RaftWriteBuffer::RowMap::value_type& RaftWriteBuffer::FindOrInsertRow(std::strin
               Row{.may_be_stored = may_be_stored});
     memory_bytes_ += kRowOverheadBytes;
   });
+}
+
+// `byte_count` may be negative, in modular arithmetic.
+void RaftWriteBuffer::CountChangedBytes(uint64_t byte_count) {
+  unreported_bytes_ += byte_count;
+  if (std::abs(static_cast<int64_t>(unreported_bytes_)) < kMinReportedBytes) return;
+  reported_bytes_ += unreported_bytes_;
+  *store_buffered_bytes_ += std::exchange(unreported_bytes_, 0);
 }
 
 char* RaftWriteBuffer::AllocateBytes(size_t size) {

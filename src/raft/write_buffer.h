@@ -16,7 +16,9 @@ class RaftWriteBuffer {
  public:
   using Value = std::optional<std::string_view>;  // nullopt if the key is absent.
 
-  explicit RaftWriteBuffer(KeyValueStore& store) : store_(store) {}
+  explicit RaftWriteBuffer(KeyValueStore& store)
+      : store_(store), store_buffered_bytes_(store.buffered_bytes) {}
+  ~RaftWriteBuffer() { *store_buffered_bytes_ -= reported_bytes_; }
 
   // Returns nullopt if the buffer does not know `key`. The view is valid until the key changes.
   std::optional<Value> FindValue(std::string_view key) const;
@@ -57,8 +59,12 @@ class RaftWriteBuffer {
 
   RowMap::value_type& FindOrInsertRow(std::string_view key, bool may_be_stored);
   char* AllocateBytes(size_t size);
+  void CountChangedBytes(uint64_t byte_count);
 
   KeyValueStore& store_;
+  const std::shared_ptr<std::atomic<uint64_t>> store_buffered_bytes_;
+  uint64_t reported_bytes_ = 0;  // The part of the changes that store_buffered_bytes_ includes.
+  uint64_t unreported_bytes_ = 0;
   std::pmr::monotonic_buffer_resource arena_;
   RowMap rows_;
   std::vector<std::pair<std::string, std::string>> deleted_ranges_;

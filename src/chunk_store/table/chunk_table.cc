@@ -335,10 +335,10 @@ Task<Status> ChunkTable::FlushMemtable() {
   TableRowMerger merger(/*keeps_deletions=*/!runs_.empty(), ranges_);
   merger.AddSource(flushing_memtable_->OpenSource(merger.ClampStart({})),
                    flushing_memtable_has_entries_);
-  // The run replaces the memtable's log in the store, and deletions wait for it, so it is no
-  // temporary file.
+  const auto reservation = std::make_shared<SpaceReservation>(directory_.GetTemporarySpace(),
+                                                              ReservationKind::kReclamation);
   const RunLayer layer = HIVEFS_CO_TRY(
-      co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount(), nullptr));
+      co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount(), reservation));
   if (layer.run) runs_.push_back(layer);
   flushing_memtable_.reset();
   unflushed_log_begin_ = memtable_log_begin_;
@@ -358,7 +358,9 @@ Task<> ChunkTable::RunMergeLoop() {
   co_await YieldToLoop();
   while (true) {
     const Future<> run_added = run_added_.Wait();
+    directory_.SetFullMergeDue(shard_, !runs_.empty() && IsMergeDue(0));
     if (co_await MergeDueRuns()) {
+      directory_.SetFullMergeDue(shard_, false);
       co_await run_added;
     } else {
       co_await SleepFor(kMergeRetryDelay);
@@ -381,12 +383,15 @@ Task<bool> ChunkTable::MergeDueRuns() {
 
 // Four runs of about equal size are merged, so a row is written once for each factor of 4 in the
 // table's size. The oldest run is merged sooner, which bounds the space of replaced rows. So is a
-// run from before a split, whose filter takes memory in each child.
+// run from before a split, whose filter takes memory in each child. On a nearly full disk the
+// oldest run is merged sooner still, since the newer runs take the space that its merge needs.
 bool ChunkTable::IsMergeDue(size_t first_index) const {
   const SortedRun& run = *runs_[first_index].run;
   if (run.CountPagesIn(ranges_[kEntryColumn]) < run.GetDescriptor().page_count) return true;
   const uint64_t size = run.GetPageBytes();
-  return 2 * SumRunBytes(first_index + 1) >= (first_index == 0 ? size : 5 * size);
+  const uint64_t newer_bytes = SumRunBytes(first_index + 1);
+  if (first_index > 0) return 2 * newer_bytes >= 5 * size;
+  return (directory_.IsSpaceShort() ? 4 : 2) * newer_bytes >= size;
 }
 
 Task<bool> ChunkTable::MergeRuns(size_t first_index) {
@@ -433,7 +438,7 @@ uint64_t ChunkTable::SumBytesInRange(std::span<const RunLayer> inputs) const {
 Task<std::shared_ptr<SpaceReservation>> ChunkTable::ReserveMergeOutput(std::vector<RunLayer> inputs,
                                                                        bool keeps_deletions) {
   auto reservation = std::make_shared<SpaceReservation>(directory_.GetTemporarySpace(),
-                                                        TemporaryFileKind::kReplacement);
+                                                        ReservationKind::kReplacement);
   Status status = co_await reservation->ReserveBytes(EstimateFileSize(SumBytesInRange(inputs)));
   if (status.ok()) co_return reservation;
   // After deletions the output is much smaller than the input, and only the merge frees their rows.
@@ -517,7 +522,7 @@ Task<Status> ChunkTable::WriteSnapshotPart(SnapshotPart part) {
     staging_run_ = std::make_shared<NewRun>(
         directory_, shard_, std::min(received.max_row_count, kMaxSnapshotFilterRowCount),
         std::make_shared<SpaceReservation>(directory_.GetTemporarySpace(),
-                                           TemporaryFileKind::kReplacement));
+                                           ReservationKind::kReplacement));
   }
   if (!staging_run_) {
     co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has no first part",

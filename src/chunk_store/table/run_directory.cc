@@ -39,6 +39,7 @@ void RunDirectory::ReleaseRun(ShardId shard, RunId id, uint64_t size) {
 void RunDirectory::ReleaseShard(ShardId shard) {
   const MutexLock lock(mutex_);
   table_sizes_.erase(shard);
+  merging_shards_.erase(shard);
   for (auto& [name, shards] : retained_names_) shards.erase(shard);
   if (std::erase_if(retained_names_, [](const auto& run) { return run.second.empty(); }) > 0)
     released_bytes_ += kMaxDeferredGarbageBytes;
@@ -57,6 +58,20 @@ uint64_t RunDirectory::GetWorkspaceBytes() const {
   return byte_count - std::min(byte_count, written_bytes + released_bytes_ - removed_bytes_);
 }
 
+void RunDirectory::SetFullMergeDue(ShardId shard, bool is_due) {
+  const MutexLock lock(mutex_);
+  if (is_due) {
+    merging_shards_.insert(shard);
+  } else {
+    merging_shards_.erase(shard);
+  }
+}
+
+bool RunDirectory::IsMergeShortOfSpace() const {
+  const MutexLock lock(mutex_);
+  return is_space_short_ && !merging_shards_.empty();
+}
+
 std::shared_ptr<void> RunDirectory::TryReserveMerge(uint64_t input_bytes) {
   const uint64_t size = input_bytes > kMaxUnreservedMergeBytes ? input_bytes : 0;
   const MutexLock lock(mutex_);
@@ -73,8 +88,8 @@ std::shared_ptr<void> RunDirectory::TryReserveMerge(uint64_t input_bytes) {
 bool RunDirectory::IsRemovalDue() const {
   const uint64_t refusal_count = space_->GetRefusalCount();
   const MutexLock lock(mutex_);
-  const bool can_wait =
-      GetTime() < next_removal_time_ && refusal_count == refusal_count_at_removal_;
+  const bool can_wait = GetTime() < next_removal_time_ && !is_space_short_ &&
+                        refusal_count == refusal_count_at_removal_;
   return released_bytes_ - removed_bytes_ >= (can_wait ? kMaxDeferredGarbageBytes : 1);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 
@@ -35,12 +36,20 @@ class RunDirectory {
   // files and the garbage will return.
   uint64_t GetWorkspaceBytes() const;
 
+  // True while the first disk lacks its workspace, so that the node counts as full.
+  bool IsSpaceShort() const { return is_space_short_; }
+  void SetSpaceShort(bool is_short) { is_space_short_ = is_short; }
+  // A merge of all runs of a table is due while it runs or waits for space.
+  void SetFullMergeDue(ShardId shard, bool is_due);
+  // True if further rows would take the space that such a merge needs.
+  bool IsMergeShortOfSpace() const;
+
   // Returns nullptr while other merges and their garbage take too much space. The reservation ends
   // when the result is destroyed.
   std::shared_ptr<void> TryReserveMerge(uint64_t input_bytes);
 
-  // True if the garbage is worth a flush of the key-value store. Any garbage is, once a temporary
-  // file has been refused.
+  // True if the garbage is worth a flush of the key-value store. Any garbage is while space is
+  // short, or after the budget has refused a write.
   bool IsRemovalDue() const;
   // Removes the files that are not retained; every stored shard must be open. It first awaits
   // `flush_manifests`, which returns whether all earlier manifest changes are durable.
@@ -50,7 +59,9 @@ class RunDirectory {
   const std::shared_ptr<TemporarySpace> space_;
   Disk& disk_;
   const std::string path_;
+  std::atomic<bool> is_space_short_ = false;
   mutable Mutex mutex_;
+  std::set<ShardId> merging_shards_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::set<ShardId>> retained_names_ ABSL_GUARDED_BY(mutex_);
   std::map<ShardId, uint64_t> table_sizes_ ABSL_GUARDED_BY(mutex_);
   uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

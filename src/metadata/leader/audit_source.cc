@@ -101,8 +101,8 @@ Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
       audit_numbers.clear();
     }
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-    const auto sorter =
-        std::make_shared<DeltaSorter>(context_.environment, context_.spill_directory);
+    const auto sorter = std::make_shared<DeltaSorter>(
+        context_.environment, context_.spill_directory, context_.temporary_space);
     if (request.kind == RecountKind::kLinks) {
       HIVEFS_CO_TRY(co_await CountLinks(*sorter));
     } else {

@@ -6,7 +6,6 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr ptrdiff_t kDeltasPerBlock = 256;
-constexpr Duration kDeltaCost = 50ns;
 
 std::vector<ReferenceDelta> DecodeBlocks(const BufferList& contents) {
   std::vector<ReferenceDelta> deltas;
@@ -59,7 +58,7 @@ Task<Status> DeltaSorter::SpillRun(absl::AnyInvocable<Deltas()> make_deltas) {
     return run;
   };
   auto [blocks, contents] = co_await environment_.RunOnWorker(std::move(encode_run));
-  if (!file_) file_ = std::make_unique<SpillFile>(environment_.GetDisk(), spill_directory_);
+  if (!file_) file_ = std::make_unique<SpillFile>(environment_.GetDisk(), spill_directory_, space_);
   const auto locations = HIVEFS_CO_TRY(co_await file_->AppendBlocks(std::move(contents)));
   for (size_t index = 0; index < blocks.size(); ++index) {
     blocks_.emplace_back(blocks[index]).location = locations[index];

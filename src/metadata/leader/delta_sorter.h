@@ -8,15 +8,18 @@
 namespace hivefs::metadata {
 
 inline constexpr Duration kStoredRowCost = 1us;  // To scan a row, for YieldBudget.
+inline constexpr Duration kDeltaCost = 50ns;
 
 // Sorts and nets any number of deltas in bounded memory, by an external merge sort. Its use is any
 // number of AddDeltas, then FinishSorting, then any number of ReadPage, which may be concurrent.
 class DeltaSorter {
  public:
+  // The calls that spill fail with ENOSPC once `space`, which may be null, is exhausted.
   DeltaSorter(Environment& environment, std::string spill_directory,
-              size_t max_memory_count = size_t{1} << 18)
+              std::shared_ptr<TemporarySpace> space, size_t max_memory_count = size_t{1} << 18)
       : environment_(environment),
         spill_directory_(std::move(spill_directory)),
+        space_(std::move(space)),
         max_memory_count_(max_memory_count) {}
 
   Task<Status> AddDeltas(std::vector<ReferenceDelta> deltas);
@@ -41,6 +44,7 @@ class DeltaSorter {
 
   Environment& environment_;
   const std::string spill_directory_;
+  const std::shared_ptr<TemporarySpace> space_;
   const size_t max_memory_count_;
   YieldBudget budget_;
   Deltas deltas_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "async/notifier.h"
+#include "metadata/leader/delta_scanner.h"
 #include "metadata/leader/delta_sorter.h"
 #include "metadata/leader/shard_context.h"
 
@@ -23,10 +24,13 @@ class SealedRun {
 
  private:
   Task<Status> BuildRun();
+  Task<Status> SortOutbox();
+  std::unique_ptr<KeyValueIterator> OpenSealedRows() const;
 
   const ShardContext& context_;
   std::shared_ptr<const DeltaSorter> sorter_;
-  uint64_t built_epoch_ = 0;  // Of `sorter_`, or of the running build.
+  std::shared_ptr<DeltaScanner> scanner_;  // Replaces a sorter that does not fit the disk.
+  uint64_t built_epoch_ = 0;               // Of `sorter_`, or of the running build.
   Status build_status_;
   Notifier build_ended_;
   TaskScope build_;

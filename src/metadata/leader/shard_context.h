@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "io/environment.h"
+#include "io/temporary_space.h"
 #include "metadata/leader/cut_gate.h"
 #include "metadata/state/commands.h"
 #include "node_status/node_status_cache.h"
@@ -23,6 +24,7 @@ struct ShardContext {
   Tables& tables;
   IntentTable& intents;
   std::string spill_directory;
+  std::shared_ptr<TemporarySpace> temporary_space;
   mutable bool has_advanced_counters = false;  // In the current term.
   mutable CutGate cut_gate;
 

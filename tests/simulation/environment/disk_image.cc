@@ -28,7 +28,23 @@ void SimulatedStoreImage::ApplyBatch(const KeyValueBatch& batch, Entries& entrie
   }
 }
 
+uint64_t SimulatedStoreImage::SumFlushBytes(uint64_t version) const {
+  uint64_t byte_count = 0;
+  for (uint64_t next = durable_version; next < std::min(version, GetVersion()); ++next) {
+    for (const auto& [key, value] : unflushed_batches[next - durable_version].values)
+      byte_count += key.size() + (value ? value->size() : 0);
+  }
+  return byte_count;
+}
+
+void SimulatedStoreImage::CompactFiles(uint64_t free_bytes) {
+  compacted_bytes = 0;
+  for (const auto& [key, value] : durable_entries) compacted_bytes += key.size() + value.size();
+  if (compacted_bytes <= free_bytes) file_bytes = compacted_bytes;
+}
+
 void SimulatedStoreImage::FlushToVersion(uint64_t version) {
+  file_bytes += SumFlushBytes(version);
   for (; durable_version < version && !unflushed_batches.empty(); ++durable_version) {
     ApplyBatch(unflushed_batches.front(), durable_entries);
     unflushed_batches.pop_front();

@@ -19,11 +19,17 @@ struct SimulatedStoreImage {
   static void ApplyBatch(const KeyValueBatch& batch, Entries& entries);
   // The number of batches so far.
   uint64_t GetVersion() const { return durable_version + unflushed_batches.size(); }
+  // The space that FlushToVersion adds to file_bytes.
+  uint64_t SumFlushBytes(uint64_t version) const;
   void FlushToVersion(uint64_t version);
+  // Frees the space of replaced and deleted entries, if a copy of the others fits `free_bytes`.
+  void CompactFiles(uint64_t free_bytes);
 
   Entries durable_entries;
   uint64_t durable_version = 0;
   std::deque<KeyValueBatch> unflushed_batches;
+  uint64_t file_bytes = 0;       // Of all flushed batches, until a compaction.
+  uint64_t compacted_bytes = 0;  // Of the entries, at the last attempt of a compaction.
 };
 
 // The whole content of a simulated disk, with the changes that are not durable yet. Paths are

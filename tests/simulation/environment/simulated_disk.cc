@@ -65,8 +65,15 @@ Future<Result<std::vector<std::string>>> SimulatedDisk::ListDirectory(std::strin
 
 Future<Result<DiskSpace>> SimulatedDisk::GetSpace(std::string /*path*/) {
   return StartOperation(options_.access_latency, [this]() -> Result<DiskSpace> {
-    const uint64_t capacity = options_.capacity_bytes;
-    return DiskSpace{capacity, capacity - std::min(capacity, GetUsedBytes())};
+    return DiskSpace{options_.capacity_bytes, GetFreeBytes()};
+  });
+}
+
+void SimulatedDisk::ScheduleOperation(Duration delay, absl::AnyInvocable<void(bool)> function) {
+  const uint64_t id = ++operation_count_;
+  operations_.emplace(id, std::move(function));
+  scheduler_.ScheduleEvent(delay, [this, id] {
+    if (auto operation = operations_.extract(id)) operation.mapped()(/*is_aborted=*/false);
   });
 }
 
@@ -118,6 +125,8 @@ void SimulatedDisk::WriteFile(const std::string& path, std::string_view bytes, u
 uint64_t SimulatedDisk::GetUsedBytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [path, file] : image_.files) used_bytes += file->GetUsedBytes();
+  if (!options_.stores_take_space) return used_bytes;
+  for (const auto& [path, store] : image_.stores) used_bytes += store->file_bytes;
   return used_bytes;
 }
 

@@ -17,7 +17,8 @@ enum class SimulatedFileOperation : uint8_t { kRead, kWrite, kSync };
 
 // May be changed at any time.
 struct SimulatedDiskOptions {
-  uint64_t capacity_bytes = 1024 * kGiB;  // Counts files, and not key-value stores.
+  uint64_t capacity_bytes = 1024 * kGiB;  // For files and the flushed batches of stores.
+  bool stores_take_space = true;
   LatencyModel access_latency{.minimum = 20us, .maximum = 200us};
   LatencyModel sync_latency{.minimum = 100us, .maximum = 1ms};
   // Called as each file operation completes. Returns the errno to fail it with, or 0. A failed
@@ -80,6 +81,9 @@ class SimulatedDisk final : public Disk {
   void WriteFile(const std::string& path, std::string_view bytes, uint64_t offset = 0);
   void FlipBit(const std::string& path, uint64_t offset) { GetFile(path).FlipBit(offset); }
   uint64_t GetUsedBytes() const;
+  uint64_t GetFreeBytes() const {
+    return options_.capacity_bytes - std::min(options_.capacity_bytes, GetUsedBytes());
+  }
 
  private:
   class FileHandle;
@@ -89,17 +93,18 @@ class SimulatedDisk final : public Disk {
   template <typename Function>
   auto StartOperation(const LatencyModel& latency, Function function) {
     const Promise<std::invoke_result_t<Function>> promise;
-    const uint64_t id = ++operation_count_;
-    operations_.emplace(id, [promise, function = std::move(function)](bool is_aborted) mutable {
-      auto result = function();
-      if (!is_aborted) promise.SetValue(std::move(result));
-    });
-    scheduler_.ScheduleEvent(latency.Sample(scheduler_.random()), [this, id] {
-      if (auto operation = operations_.extract(id)) operation.mapped()(/*is_aborted=*/false);
-    });
+    ScheduleOperation(latency.Sample(scheduler_.random()),
+                      [promise, function = std::move(function)](bool is_aborted) mutable {
+                        auto result = function();
+                        if (!is_aborted) promise.SetValue(std::move(result));
+                      });
     return promise.GetFuture();
   }
 
+  void ScheduleOperation(Duration delay, absl::AnyInvocable<void(bool is_aborted)> function);
+  // Like RocksDB's flush, it waits while the disk lacks the space.
+  void FlushStore(std::shared_ptr<SimulatedStoreImage> store, uint64_t version,
+                  Promise<Status> promise, Duration delay);
   SimulatedFileImage& GetFile(const std::string& path) const;
   Status CheckDirectory(const std::string& path) const;
   // The lock is held while the result exists.

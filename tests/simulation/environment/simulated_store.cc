@@ -65,15 +65,22 @@ class SimulatedDisk::StoreHandle final : public KeyValueStore {
   }
 
   Future<Status> Flush() override {
-    const uint64_t version = image_->GetVersion();
-    return disk_.StartOperation(disk_.options_.sync_latency, [image = image_, version] {
-      image->FlushToVersion(version);
+    const Promise<Status> promise;
+    disk_.FlushStore(image_, image_->GetVersion(), promise,
+                     disk_.options_.sync_latency.Sample(disk_.scheduler_.random()));
+    return promise.GetFuture();
+  }
+
+  Future<Status> Compact() override {
+    return disk_.StartOperation(disk_.options_.sync_latency, [&disk = disk_, image = image_] {
+      image->CompactFiles(disk.GetFreeBytes());
       return Status();
     });
   }
 
-  Future<Status> Compact() override {
-    return disk_.StartOperation(disk_.options_.sync_latency, [] { return Status(); });
+  KeyValueWorkspace GetWorkspace() override {
+    const uint64_t flush_bytes = image_->SumFlushBytes(image_->GetVersion());
+    return {flush_bytes, (2 * flush_bytes) + image_->file_bytes};
   }
 
  private:
@@ -83,6 +90,19 @@ class SimulatedDisk::StoreHandle final : public KeyValueStore {
   // Shared with iterators, and copied on write.
   std::shared_ptr<Entries> entries_ = std::make_shared<Entries>(image_->durable_entries);
 };
+
+void SimulatedDisk::FlushStore(std::shared_ptr<SimulatedStoreImage> store, uint64_t version,
+                               Promise<Status> promise, Duration delay) {
+  ScheduleOperation(delay, [this, store = std::move(store), version, promise](bool is_aborted) {
+    if (options_.stores_take_space && store->SumFlushBytes(version) > GetFreeBytes()) {
+      if (!is_aborted) FlushStore(store, version, promise, kFullDiskRetryInterval);
+      return;
+    }
+    store->FlushToVersion(version);
+    if (store->file_bytes > 2 * store->compacted_bytes) store->CompactFiles(GetFreeBytes());
+    if (!is_aborted) promise.SetValue(Status());
+  });
+}
 
 Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::OpenKeyValueStore(
     const std::string& directory) {
@@ -101,6 +121,7 @@ Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::OpenKeyValueStore(
     previous->FlushToVersion(
         scheduler_.random().GenerateBetween(previous->durable_version, previous->GetVersion()));
     image->durable_entries = previous->durable_entries;
+    image->CompactFiles(UINT64_MAX);
   }
   return std::make_unique<StoreHandle>(*this, image, std::move(lock));
 }

@@ -98,18 +98,22 @@ class ChunkTableTest : public SeededSimulationTest {
     OpenTable(range);
   }
 
+  void PutEntries(uint64_t row_count, std::string_view value) {
+    const auto batch = table_->BeginBatch();
+    for (uint64_t number = 0; number < row_count; ++number)
+      table_->PutValue(ComputeChunkHash(MakeKey(number)), kEntryColumn, value);
+  }
+
   // Leaves one run, with an entry for each number below `row_count`.
   void AddRows(uint64_t row_count) {
-    for (uint64_t number = 0; number < row_count; ++number)
-      table_->PutValue(ComputeChunkHash(MakeKey(number)), kEntryColumn, "value");
+    PutEntries(row_count, "value");
     Await(table_->CompactTable(/*live_row_count=*/0));
     ASSERT_EQ(CountRunFiles(), 1);
   }
 
   // Deletes the entries of the numbers below `row_count`, and requests a merge of the whole table.
   void DeleteRows(uint64_t row_count) {
-    for (uint64_t number = 0; number < row_count; ++number)
-      table_->PutValue(ComputeChunkHash(MakeKey(number)), kEntryColumn, "");
+    PutEntries(row_count, "");
     Await(table_->CompactTable(/*live_row_count=*/0));
     simulator_.RunFor(1s);
   }
@@ -247,7 +251,8 @@ TEST_P(ChunkTableTest, FailedMergeRemovesItsFileWithoutAFlushOfTheStore) {
 
 TEST_P(ChunkTableTest, MergesWaitWhileTheirOutputWouldTakeTheWorkspaceOfTheStore) {
   constexpr uint64_t kWorkspaceBytes = 64 * kKiB;
-  runs_->GetTemporarySpace()->SetStoreWorkspace({kWorkspaceBytes, kWorkspaceBytes});
+  runs_->GetTemporarySpace()->SetWorkspaceSource(
+      [] { return KeyValueWorkspace{kWorkspaceBytes, kWorkspaceBytes}; });
   AddRows(20'000);
   const uint64_t table_bytes = disk_.GetUsedBytes();
   EXPECT_GE(runs_->GetWorkspaceBytes(), table_bytes);

@@ -109,6 +109,19 @@ TEST_F(RocksDbCompactionTest, CompactionLeavesTheSpaceOfAFlush) {
   });
 }
 
+TEST_F(RocksDbCompactionTest, DeletedRangeReturnsItsSpaceByItself) {
+  RunOnLinux({}, [&](LinuxEnvironment& environment) -> Task<> {
+    const auto store = TakeValue(environment.OpenKeyValueStore(GetPath("store"), {}));
+    WriteRows(*store, 24 * kMiB);
+    TakeValue(co_await store->Flush());
+    store->Write({.deleted_ranges = {{"k", "l"}}});
+    const TimePoint deadline = GetTime() + 60s;
+    while (store->GetWorkspace().total_bytes > 8 * kMiB && GetTime() < deadline)
+      co_await SleepFor(10ms);
+    EXPECT_LE(store->GetWorkspace().total_bytes, 8 * kMiB);
+  });
+}
+
 TEST_F(RocksDbCompactionTest, LogsAWriteStallAsAWarning) {
   const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
   const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {

@@ -403,8 +403,10 @@ TEST_F(RaftHostTest, FollowerCatchesUpAlthoughTheLogOutgrowsItsLimitDuringTheSna
 TEST_F(RaftHostTest, LogWorksOnFullDisk) {
   history_.is_load_enabled = false;
   StartCluster();
-  for (const uint32_t node : {1, 2, 3})
+  for (const uint32_t node : {1, 2, 3}) {
+    GetDisk(node).options().stores_take_space = false;  // Only the log cannot grow.
     GetDisk(node).options().capacity_bytes = GetDisk(node).GetUsedBytes();
+  }
   history_.is_load_enabled = true;
   EXPECT_TRUE(WaitForIncrements(300));
   EXPECT_EQ(GetStatistics(1).log_disk_bytes, 2 * RaftTestClusterOptions().host.segment_bytes);
