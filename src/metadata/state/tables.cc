@@ -169,7 +169,6 @@ void Tables::PutInode(Inode inode) {
   UpdateIndexes(inode.id, *stored, inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   versions_.PrepareInodeWrite(*stored);
-  if (inode.IsProjectRoot()) root_permissions_.PrepareWrite(inode.id, inode);
   max_inode_ = std::max(max_inode_, inode.id);
   auto changed = std::make_shared<Inode>(std::move(inode));
   if (defers_inode_writes_ && !changed->xattrs.empty()) {
@@ -181,6 +180,7 @@ void Tables::PutInode(Inode inode) {
 }
 
 void Tables::WriteInode(std::shared_ptr<const Inode> inode) {
+  if (inode->IsProjectRoot()) root_permissions_.PrepareWrite(inode->id, *inode);
   store_.Put(MakeKey(kInodeTag, inode->id), EncodeToString(*inode));
   CacheInode(std::move(inode));
 }
