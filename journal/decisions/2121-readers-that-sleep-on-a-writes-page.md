@@ -28,6 +28,8 @@ Linux 7.3 needs none of this, and omits it. The kernels between 6.12 and 7.3 wer
 ## Cost
 
 - A write that crosses into a new page can get `EINTR`. If that hits a later request of a call, the call is short.
+- The kernel marks the pages of a refused write as not up to date, so a pipe that has one gives `ENODATA`. That showed in both examined runs of the test with two appenders and a polling `splice` on Linux 6.12.
 - A read of the last page waits while such a write waits. A read beyond the size did so before.
-- Beside a reader, the first append of a turn needs up to two more scans of all threads.
-- A sole writer sends no further request and causes no scan.
+- Beside a reader, the first append of a turn needs up to two more scans of all threads. On a heavily loaded machine, under emulation, an early version raised the median time of that append from 0.94 s to 2.1 s beside a busy `pread`, and
+  from 1.0 s to 1.6 s beside a busy `sendfile`. Without a reader it was 0.25 s and 0.26 s. That is one run each, and no real machine was measured.
+- A sole writer sends no further request and causes no scan. That is from the code, and was not measured.

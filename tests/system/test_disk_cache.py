@@ -11,7 +11,7 @@ from harness.files import KIB, MIB, generate_bytes, write_file
 from harness.posix import requires_root
 from harness.snapshot_mounts import mount_snapshot
 
-pytestmark = requires_root
+pytestmark = [pytest.mark.kernel, requires_root]
 
 SIZE = 24 * MIB
 CONTENT = generate_bytes(SIZE)

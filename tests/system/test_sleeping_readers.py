@@ -6,6 +6,7 @@ extending write has locked. So these tests matter most in `make kernel-test`.
 
 import contextlib
 import ctypes
+import errno
 import mmap
 import multiprocessing
 import os
@@ -26,6 +27,20 @@ TAIL_SIZE = 6000
 READ_SIZE = 60_000  # It fits into a pipe.
 ROUND_COUNT = 8
 PATTERN = bytes(1 + offset % 251 for offset in range(5 * mmap.PAGESIZE))
+
+
+def ignore_invalidated_pages(read):
+    """A refused write invalidates its pages, also in a pipe (docs/reference/known-issues.md)."""
+
+    def read_valid_pages(descriptor, size, offset):
+        try:
+            return read(descriptor, size, offset)
+        except OSError as error:
+            if error.errno not in (errno.ENODATA, errno.EIO):
+                raise
+            return b""
+
+    return read_valid_pages
 
 
 def read_with_sendfile(descriptor, size, offset):
@@ -117,7 +132,8 @@ def test_readers_beside_two_appenders_get_the_bytes_of_the_file(start_cluster):
     path, remote_path = (cluster.get_mount(index) / "log" for index in range(2))
     content = bytearray(b"-")
     path.write_bytes(content)
-    read_functions = [*READ_FUNCTIONS, read_with_mapping]
+    read_functions = [os.pread, read_with_io_uring, read_with_mapping]
+    read_functions += map(ignore_invalidated_pages, [read_with_sendfile, read_with_splice])
     with (
         read_in_processes(path, read_functions, lambda size: max(0, size - TAIL_SIZE)) as readers,
         open_descriptor(path, os.O_WRONLY | os.O_APPEND) as local,
@@ -125,8 +141,10 @@ def test_readers_beside_two_appenders_get_the_bytes_of_the_file(start_cluster):
     ):
         for descriptor in (local, remote, local) * ROUND_COUNT:
             record = bytes([random.randint(1, 255)]) * random.randint(2000, 9000)
-            assert os.write(descriptor, record) == len(record)  # It repeats the call after EINTR.
-            content += record
+            # The mount may refuse a request beside a splice. Python repeats the call after EINTR,
+            # but the refusal of a later request makes it short.
+            count = os.write(descriptor, record)
+            content += record[:count]
             time.sleep(random.choice([0, 0.05]))
     assert remote_path.read_bytes() == content
     for results in readers:

@@ -77,6 +77,7 @@ def test_mount_shows_the_snapshot_and_refuses_changes(cluster, mounts, tmp_path)
         mount.unmount()
 
 
+@pytest.mark.kernel
 def test_warm_run_needs_no_request(cluster, mounts):
     (mounts[0] / "bin").mkdir()
     (mounts[0] / "include/system").mkdir(parents=True)
@@ -110,6 +111,7 @@ def test_one_follower_answers_and_a_blocked_reader_can_be_killed(cluster, mounts
         assert (mount.path / "unread").read_bytes() == generate_bytes(MIB, seed=9)
 
 
+@pytest.mark.kernel
 def test_removed_snapshot_is_stale_although_its_name_is_reused(cluster, mounts):
     (mounts[0] / "directory").mkdir()
     sizes = {"small": 10 * KIB, "large": 4 * MIB}
@@ -129,6 +131,7 @@ def test_removed_snapshot_is_stale_although_its_name_is_reused(cluster, mounts):
         mount.unmount()
 
 
+@pytest.mark.kernel
 def test_mount_helper_and_invalid_options(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, replicas=1, hosts=1)
     write_file(cluster.get_mount(0) / "file", b"content")

@@ -92,6 +92,7 @@ def test_each_snapshot_keeps_its_version_while_others_are_removed(cluster, mount
     assert (mounts[1] / "image").read_bytes() == versions["v3"]
 
 
+@pytest.mark.kernel
 def test_changes_of_a_snapshot_fail_with_erofs(cluster, mounts):
     (mounts[0] / "directory").mkdir()
     write_file(mounts[0] / "file", b"content")
@@ -139,6 +140,7 @@ def test_changes_of_a_snapshot_fail_with_erofs(cluster, mounts):
     assert sorted(os.listdir(mounts[1])) == sorted(os.listdir(root)) == ["directory", "file"]
 
 
+@pytest.mark.kernel
 def test_snapshot_has_the_permissions_of_its_time(cluster, mounts):
     for name, mode in (("private", 0o600), ("public", 0o644), ("granted", 0o600)):
         write_file(mounts[0] / name, b"content")
@@ -152,6 +154,7 @@ def test_snapshot_has_the_permissions_of_its_time(cluster, mounts):
         assert (result.stdout == "content") == is_readable, (name, result.stderr)
 
 
+@pytest.mark.kernel
 def test_reused_name_shows_the_new_snapshot_and_the_removed_one_is_stale(cluster, mounts):
     write_file(mounts[0] / "file", b"first")
     write_file(mounts[0] / "unread", generate_bytes(MIB))
@@ -235,6 +238,7 @@ def test_silent_owner_is_named_and_fails_a_strict_snapshot(cluster, mounts):
     assert [host["name"] for host in snapshot["lacking_hosts"]] == ["host-0"]
 
 
+@pytest.mark.kernel
 def test_program_runs_from_a_snapshot_and_a_blocked_reader_can_be_killed(start_cluster):
     cluster = start_cluster(nodes=1, replicas=1)
     shutil.copy("/bin/sleep", cluster.get_mount(0))
