@@ -55,46 +55,46 @@ def assert_last_pages_are_stored(path):
     assert is_stored
 
 
-def wait_for_unmount(cluster):
-    wait_until(lambda: "unmounted" in cluster.read_log("host-0"), 90)
-    return cluster.read_log("host-0")
-
-
-def stop_mount(cluster):
-    os.kill(cluster.list_targets()["host-0"]["pid"], signal.SIGTERM)
+@contextlib.contextmanager
+def remount_host(cluster, stop_timeout="200s"):
+    """Yields a new mount process of host-0."""
+    mount = cluster.get_mount(0)
+    cluster.run_cluster_command("stop", "host-0")
+    with cluster.run_mount_process("host-0", mount, "--stop-timeout", stop_timeout) as process:
+        wait_until(lambda: os.path.ismount(mount), 120)
+        yield process
 
 
 @pytest.mark.parametrize("method", ["umount", "SIGTERM"])
 def test_stop_commits_unmapped_stores(slow_cluster, method):
     mount = slow_cluster.get_mount(0)
-    process_id = slow_cluster.list_targets()["host-0"]["pid"]
-    store_and_unmap(map_new_file(mount / "file", len(CONTENT)), CONTENT)
-    if method == "umount":
-        wait_until(lambda: LIBC.umount(bytes(mount)) == 0, interval=0.01)
-    else:
-        os.kill(process_id, signal.SIGTERM)
-    assert "all changes are committed" in wait_for_unmount(slow_cluster)
+    with remount_host(slow_cluster) as process:
+        store_and_unmap(map_new_file(mount / "file", len(CONTENT)), CONTENT)
+        if method == "umount":
+            wait_until(lambda: LIBC.umount(bytes(mount)) == 0, interval=0.01)
+        else:
+            process.terminate()
+        assert process.wait(200) == 0
     assert_last_pages_are_stored(slow_cluster.get_mount(1) / "file")
 
 
 def test_sigterm_commits_the_dirty_pages_of_a_live_mapping(start_cluster):
     cluster = start_cluster(nodes=1)
-    address = map_new_file(cluster.get_mount(0) / "file", 6)
-    try:
-        ctypes.memmove(address, b"stored", 6)
-        stop_mount(cluster)
-        assert "all changes are committed" in wait_for_unmount(cluster)
-    finally:
-        LIBC.munmap(ctypes.c_void_p(address), 6)
+    with remount_host(cluster) as process:
+        address = map_new_file(cluster.get_mount(0) / "file", 6)
+        try:
+            ctypes.memmove(address, b"stored", 6)
+            process.terminate()
+            assert process.wait(200) == 0
+        finally:
+            LIBC.munmap(ctypes.c_void_p(address), 6)
     assert (cluster.get_mount(1) / "file").read_bytes() == b"stored"
 
 
 def test_stop_reports_stores_that_the_journal_cannot_take(start_cluster, capfd):
     cluster = start_cluster(nodes=1, hosts=1, journal_size="2MiB")
     mount = cluster.get_mount(0)
-    cluster.kill("host-0")
-    with cluster.run_mount_process("host-0", mount, "--stop-timeout=4s") as process:
-        wait_until(lambda: os.path.ismount(mount) and os.access(mount, os.W_OK), 60)
+    with remount_host(cluster, stop_timeout="4s") as process:
         address = map_new_file(mount / "file", len(CONTENT))
         try:
             ctypes.memmove(address, CONTENT, len(CONTENT))
