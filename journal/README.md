@@ -302,6 +302,9 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2083](decisions/2083-expected-failures.md) 2083: An expected failure covers one statement
 - [2105](decisions/2105-confirm-disk-gives-up-only-dead-nodes.md) `confirm-disk` gives up only nodes that are down
 - [2140](decisions/2140-mirror-state-in-existing-fields.md) The mirror's new state is derived, or kept in fields that 0.4.0 has
+- [2121](decisions/2121-readers-that-sleep-on-a-writes-page.md) Keeping the page of a reader that sleeps on a write's page correct
+- [2148](decisions/2148-bounded-first-copy.md) The first copy counts only irregular links in memory
+- [2201](decisions/2201-one-order-for-all-changes-of-names.md) One order for all of a host's changes of names
 
 ### Operation
 
@@ -718,3 +721,13 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2185](bugs/2185-snapshots-of-a-moved-project-gave-estale.md) `.snapshots` of a moved project gave `ESTALE`
 - [2186](bugs/2186-snapshot-could-not-cover-an-earlier-mount.md) The documented update of a snapshot mount was refused
 - [2187](bugs/2187-schedule-read-months-as-minutes.md) `--keep 1M:12` kept twelve minutes
+- [2106](bugs/2106-status-advised-starting-a-removed-node.md) `status` advised starting a removed node
+- [2120](bugs/2120-reader-sleeping-on-a-writes-page.md) Reads returned zeros or misplaced bytes beside a waiting write, on Linux 6.1
+- [2188](bugs/2188-stores-to-a-remounted-snapshot.md) A snapshot mount that root has remounted accepts stores to a mapping (open)
+- [2200](bugs/2200-changes-of-names-overtook-each-other.md) A host's changes of names overtook each other
+- [2202](bugs/2202-a-cut-link-gave-old-bytes.md) One cut link made other hosts read old bytes for 7 s
+- [2220](bugs/2220-a-stop-discarded-mapped-stores.md) A clean stop discarded mapped stores, and reported success
+- [2221](bugs/2221-unlocks-and-renames-overtook-writebacks.md) Unlocks, renames and recalls overtook the writebacks of `munmap`
+- [2222](bugs/2222-a-journal-was-created-beneath-its-late-disk.md) A mount created a blank journal beneath the mount point of its late disk
+- [2223](bugs/2223-a-hung-cache-disk-kept-the-journal-locked.md) A hung cache disk kept the journal of a killed mount locked
+- [2224](bugs/2224-an-unmount-after-a-crash-did-not-propagate.md) On Linux 6.1, the unmount of a replaced mount did not propagate
