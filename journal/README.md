@@ -305,6 +305,8 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2121](decisions/2121-readers-that-sleep-on-a-writes-page.md) Keeping the page of a reader that sleeps on a write's page correct
 - [2148](decisions/2148-bounded-first-copy.md) The first copy counts only irregular links in memory
 - [2201](decisions/2201-one-order-for-all-changes-of-names.md) One order for all of a host's changes of names
+- [2163](decisions/2163-one-budget-for-the-first-disk.md) One budget for the writers of the first disk
+- [2164](decisions/2164-commits-in-parts.md) The leader proposes a costly Commit in parts
 
 ### Operation
 
@@ -731,3 +733,6 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2222](bugs/2222-a-journal-was-created-beneath-its-late-disk.md) A mount created a blank journal beneath the mount point of its late disk
 - [2223](bugs/2223-a-hung-cache-disk-kept-the-journal-locked.md) A hung cache disk kept the journal of a killed mount locked
 - [2224](bugs/2224-an-unmount-after-a-crash-did-not-propagate.md) On Linux 6.1, the unmount of a replaced mount did not propagate
+- [2160](bugs/2160-index-merge-deadlocks-full-node.md) An index merge deadlocked the nodes of a full pool
+- [2161](bugs/2161-writes-after-a-trim-stall-the-pool.md) Small writes after a trim stalled the whole pool
+- [2162](bugs/2162-many-xattrs-stall-the-pool.md) Many xattrs of one inode stalled the whole pool
