@@ -309,6 +309,11 @@ InodeId KernelGrants::FindUsableInode(const EntryKey& key, TimePoint now) const 
   return name != nullptr && IsUsable(name->replies, now) ? name->grant.inode : InodeId{};
 }
 
+bool KernelGrants::IsLeasedName(const EntryKey& key, InodeId inode, TimePoint now) const {
+  const Name* name = FindName(key);
+  return name != nullptr && name->grant.inode == inode && now < name->grant.valid_until;
+}
+
 bool KernelGrants::HasUnconfirmedReply(const NameVersion& version) const {
   const Name* name = FindName(version);
   return name != nullptr && !name->replies.AreApplied();

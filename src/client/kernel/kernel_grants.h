@@ -113,6 +113,8 @@ class KernelGrants {
   NameState GetNameState(const NameVersion& version, TimePoint now) const;
   // Returns the inode that the kernel may find for `key` without a request, or 0.
   InodeId FindUsableInode(const EntryKey& key, TimePoint now) const;
+  // True if `key` was granted for `inode`, and the lease of that grant has not ended.
+  bool IsLeasedName(const EntryKey& key, InodeId inode, TimePoint now) const;
   // True while a reply is unconfirmed, so that no timeout ends the name.
   bool HasUnconfirmedReply(const NameVersion& version) const;
   // True while an unapplied reply can create a node with revoked attributes in `directory`.

@@ -15,7 +15,7 @@ size_t HashKey(const KernelLinks::EntryKey& key) {
 
 void KernelLinks::AddEntry(const EntryKey& key, KernelNodeId node) {
   const size_t hash = HashKey(key);
-  if (entries_by_node_.emplace(node, hash).second) {
+  if (entries_by_node_.try_emplace({node, hash}, key).second) {
     entries_by_key_.emplace(hash, node);
     nameless_nodes_.erase(node);
   }
@@ -46,6 +46,18 @@ std::vector<KernelNodeId> KernelLinks::ListNodes(const EntryKey& key,
   return nodes;
 }
 
+std::vector<KernelLinks::EntryKey> KernelLinks::ListOtherEntries(KernelNodeId node,
+                                                                 const EntryKey& key,
+                                                                 size_t max_count) const {
+  std::vector<EntryKey> keys;
+  for (auto entry = entries_by_node_.lower_bound({node, 0});
+       entry != entries_by_node_.end() && entry->first.first == node && keys.size() < max_count;
+       ++entry) {
+    if (entry->second != key) keys.push_back(entry->second);
+  }
+  return keys;
+}
+
 void KernelLinks::RemoveEntry(const EntryKey& key) {
   for (const KernelNodeId node : ListNodes(key)) RemoveEntry(key, node);
 }
@@ -71,10 +83,10 @@ void KernelLinks::ForgetNode(KernelNodeId node) {
   removals_.erase(node);
   nameless_nodes_.erase(node);
   for (auto entry = entries_by_node_.lower_bound({node, 0});
-       entry != entries_by_node_.end() && entry->first == node;
+       entry != entries_by_node_.end() && entry->first.first == node;
        entry = entries_by_node_.erase(entry)) {
-    entries_by_key_.erase({entry->second, node});
-    excluded_threads_.erase(*entry);
+    entries_by_key_.erase({entry->first.second, node});
+    excluded_threads_.erase(entry->first);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -31,6 +32,12 @@ class KernelLinks {
   // remove it names none.
   std::vector<KernelNodeId> ListNodes(const EntryKey& key,
                                       std::optional<pid_t> thread = std::nullopt) const;
+  // Returns up to `max_count` of the entries other than `key` that may have `node`.
+  std::vector<EntryKey> ListOtherEntries(KernelNodeId node, const EntryKey& key,
+                                         size_t max_count) const;
+  bool HasOtherEntry(KernelNodeId node, const EntryKey& key) const {
+    return !ListOtherEntries(node, key, 1).empty();
+  }
   void RemoveEntry(const EntryKey& key);
   void RemoveEntry(const EntryKey& key, KernelNodeId node);
   void MoveEntry(const EntryKey& source, const EntryKey& target, bool is_exchange);
@@ -49,7 +56,7 @@ class KernelLinks {
  private:
   // Each entry is in both, with the hash of its key.
   absl::btree_set<std::pair<size_t, KernelNodeId>> entries_by_key_;
-  absl::btree_set<std::pair<KernelNodeId, size_t>> entries_by_node_;
+  absl::btree_map<std::pair<KernelNodeId, size_t>, EntryKey> entries_by_node_;
   // The last threads that have found an element of `entries_by_node_` outdated.
   absl::flat_hash_map<std::pair<KernelNodeId, size_t>, std::vector<pid_t>> excluded_threads_;
   absl::flat_hash_map<KernelNodeId, std::vector<std::shared_ptr<const Removal>>> removals_;

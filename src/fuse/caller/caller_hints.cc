@@ -188,6 +188,22 @@ std::optional<std::string> ReadPath(pid_t thread_id, uint64_t address) {
   return path;
 }
 
+// Returns the addresses of the source path and the target path, if `call` is a rename.
+std::optional<std::pair<uint64_t, uint64_t>> FindRenamedPaths(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
+#endif
+  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
+  return std::pair(call.arguments[1], call.arguments[3]);
+}
+
+// Returns "" if the path cannot be read.
+std::string ReadLastComponent(pid_t thread_id, uint64_t address) {
+  std::string path = ReadPath(thread_id, address).value_or("");
+  while (path.ends_with('/')) path.pop_back();
+  return path.substr(path.rfind('/') + 1);
+}
+
 }  // namespace
 
 LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
@@ -227,10 +243,21 @@ PositionHint ReadPositionUse(DirectCall call) {
 
 bool MayBeInRename(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
-#ifdef SYS_rename
-  if (call && call->number == SYS_rename) return true;
-#endif
-  return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
+  return !call || FindRenamedPaths(*call);
+}
+
+// Only the kernel stack shows the rename of a worker of io_uring, or of a 32-bit program.
+std::optional<RenameCall> ReadRenameCall(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  const auto paths = call ? FindRenamedPaths(*call) : std::nullopt;
+  if (!paths && !HasKernelFrame(thread_id, {"renameat2"})) return std::nullopt;
+  if (HasKernelFrame(thread_id, {"path_parentat"})) return std::nullopt;  // The walk to a parent.
+  if (!paths) return RenameCall();
+  const RenameCall rename{
+      .source_name = ReadLastComponent(thread_id, paths->first),
+      .target_name = ReadLastComponent(thread_id, paths->second),
+      .is_no_replace = call->number == SYS_renameat2 && call->arguments[4] == RENAME_NOREPLACE};
+  return rename.source_name.empty() || rename.target_name.empty() ? RenameCall() : rename;
 }
 
 CallKind ReadCallKind(pid_t thread_id) {

@@ -21,6 +21,7 @@ CallKind ReadCallKind(pid_t thread_id);
 bool IsInPermissionCheck(pid_t thread_id);
 // For a lookup of `name`. An earlier component with the call's new name gets kCreation too.
 LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name);
+std::optional<RenameCall> ReadRenameCall(pid_t thread_id);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);
 bool MayBeInRename(pid_t thread_id);
 // `call` may be asynchronous, so its thread may be in any other call.

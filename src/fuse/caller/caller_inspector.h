@@ -31,6 +31,14 @@ enum class CallKind : uint8_t {
   kOther,
 };
 
+// A rename that is looking up its source or its target.
+struct RenameCall {
+  // The last components of the two paths. Both are empty if /proc does not show the arguments.
+  std::string source_name;
+  std::string target_name;
+  bool is_no_replace = false;
+};
+
 // Whether the caller of a regular file's GETATTR holds its inode lock. A write call is kUnknown.
 enum class InodeLockUse : uint8_t { kUnknown, kNone, kHeld };
 
@@ -127,6 +135,10 @@ class CallerInspector {
   virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/, const std::string& /*name*/,
                                                  const std::set<std::string>& /*kernel_names*/) {
     return MakeReadyFuture(LookupPurpose::kUnknown);
+  }
+  // For a LOOKUP. The result is absent if that is not for the source or the target of a rename.
+  virtual Future<std::optional<RenameCall>> FindRenameCall(pid_t /*thread_id*/) {
+    return MakeReadyFuture(std::optional<RenameCall>());
   }
   virtual Future<InodeLockUse> GetInodeLockUse(pid_t /*thread_id*/) {
     return MakeReadyFuture(InodeLockUse::kNone);

@@ -79,6 +79,10 @@ Future<LookupPurpose> LinuxCallerInspector::GetLookupPurpose(
   });
 }
 
+Future<std::optional<RenameCall>> LinuxCallerInspector::FindRenameCall(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadRenameCall(thread_id); });
+}
+
 Future<InodeLockUse> LinuxCallerInspector::GetInodeLockUse(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadInodeLockUse(thread_id); });
 }

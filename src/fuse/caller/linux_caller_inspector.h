@@ -29,6 +29,7 @@ class LinuxCallerInspector final : public CallerInspector {
   Future<bool> IsCheckingPermission(pid_t thread_id) override;
   Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
                                          const std::set<std::string>& kernel_names) override;
+  Future<std::optional<RenameCall>> FindRenameCall(pid_t thread_id) override;
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;

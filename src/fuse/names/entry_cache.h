@@ -38,6 +38,11 @@ class EntryCache {
   Duration GrantName(pid_t thread, const EntryKey& key, const EntryReply& entry,
                      bool may_revalidate);
 
+  // True if the name of `entry` has been valid from its read until now.
+  bool IsLeased(const EntryReply& entry) const {
+    return entry.target.read_time > last_revocation_time_ && GetTime() < entry.valid_until;
+  }
+
   // `request` proves that its thread, and the last holder of a lock that it has, applied their
   // replies.
   void ConfirmReplies(const RequestHeader& request, bool holds_node_lock);

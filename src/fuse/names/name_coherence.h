@@ -4,6 +4,7 @@
 #include "fuse/names/link_count_guard.h"
 #include "fuse/names/orphan_pruner.h"
 #include "fuse/names/path_walk_guard.h"
+#include "fuse/names/rename_guard.h"
 
 namespace hivefs {
 
@@ -48,6 +49,7 @@ class NameCoherence final : public KernelNameCache {
   PathWalkGuard walks;
   PermissionInstaller permissions;
   LinkCountGuard links{filesystem, kernel, entries, moves, permissions};
+  RenameGuard renames{filesystem, kernel, entries, links.state()};
   OrphanPruner orphans;
 };
 

@@ -21,6 +21,17 @@ Task<Result<EntryReply>> NameReply::Lookup(std::string name, uint32_t caller_uid
   co_await names_.moves.ResolveLastMove(thread);
   EntryReply entry = HIVEFS_CO_TRY(co_await names_.walks.TrackHiveCall(
       names_.create_retries.Lookup(thread, names_.nodes.GetInode(key.parent), std::move(name))));
+  if (names_.links.state().HasOtherEntry(names_.nodes.GetCurrentNode(entry.target.inode), key)) {
+    using enum RenameGuard::LookupAnswer;
+    const auto answer =
+        co_await names_.walks.TrackHiveCall(names_.renames.ChooseLookupAnswer(thread, key, entry));
+    if (answer == kAbsentName) co_return EntryReply{.name = key.name};
+    needs_temporary_node_ = answer == kTemporaryNode;
+    if (needs_temporary_node_) {
+      entry.valid_until = entry.target.valid_until = {};
+      co_return entry;
+    }
+  }
   if (names_.moves.NeedsMove(key.parent, entry)) co_await PrepareMove(key, entry);
   AttributeReply& target = entry.target;
   const KernelNodeId node = names_.nodes.GetCurrentNode(target.inode);
@@ -124,6 +135,9 @@ void NameReply::RecordEntryChange(const EntryKey& key) {
 }
 
 KernelNodeId NameReply::AddLookup(const EntryReply& entry) {
+  if (needs_temporary_node_ && names_.nodes.IsKnown(entry.target.inode)) {
+    return names_.nodes.AddRetiredLookup(entry.target.inode, {});
+  }
   if (!S_ISDIR(entry.target.attributes.mode)) return names_.nodes.AddLookup(entry.target.inode);
   return names_.moves.AddLookup(request_, entry, lookup_purpose_);
 }
@@ -141,7 +155,8 @@ NameReply::Grant NameReply::GrantEntry(KernelNodeId node, const EntryReply& entr
   const bool is_revocable = opcode != FUSE_SETATTR && opcode != FUSE_LINK;
   names_.permissions.DropOutdatedAcls(node);
   if (is_lookup && key.parent) links.RecordLookup(thread, key, node);
-  if (node && key.parent) links.AddEntry(key, node);
+  // Only the rename uses a temporary node, so its link count needs no protection.
+  if (node && key.parent && !needs_temporary_node_) links.AddEntry(key, node);
   const auto link_count = names_.links.ChooseLinkCount(request_, node, attributes.link_count);
   Grant grant{.link_count = link_count.value_or(attributes.link_count)};
   const bool discards_reply = !is_change && (!link_count || permissions.FindMarkedChange(node));
@@ -166,7 +181,9 @@ NameReply::Grant NameReply::GrantEntry(KernelNodeId node, const EntryReply& entr
     grant.attribute_timeout =
         names_.entries.GrantAttributes(thread, node, key.parent, entry.target);
   }
-  if (key.parent) grant.name_timeout = names_.entries.GrantName(thread, key, entry, may_revalidate);
+  if (key.parent && (S_ISDIR(attributes.mode) || names_.renames.MayCacheName(key, node))) {
+    grant.name_timeout = names_.entries.GrantName(thread, key, entry, may_revalidate);
+  }
   return grant;
 }
 

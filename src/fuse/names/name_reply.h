@@ -45,6 +45,7 @@ class NameReply {
   NameCoherence& names_;
   const RequestHeader request_;
   LookupPurpose lookup_purpose_ = LookupPurpose::kUnknown;
+  bool needs_temporary_node_ = false;
 };
 
 }  // namespace hivefs
