@@ -37,6 +37,36 @@ Task<Status> CheckDirectories(ShardRouter& router, const std::vector<DirectorySu
   co_return Status();
 }
 
+// The repair of release 0.4.0 links the inodes of all projects into one directory.
+Task<Status> CheckDirectoryProjects(ShardRouter& router, const ProjectParents& projects,
+                                    const std::vector<DirectorySummary>& summaries,
+                                    AuditFindings& findings) {
+  if (projects.IsEmpty()) co_return Status();
+  std::set<InodeId> ids;
+  for (const DirectorySummary& summary : summaries) ids.insert({summary.id, summary.parent});
+  ids.erase(InodeId{});
+  const InodeMap inodes = HIVEFS_CO_TRY(co_await ReadInodes(router, ids));
+  for (const DirectorySummary& summary : summaries) {
+    const Inode& directory = inodes.at(summary.id);
+    if (!summary.parent || directory.parent != summary.parent ||
+        directory.attributes.link_count == 0 ||
+        !projects.IsMisplaced(directory, inodes.at(summary.parent))) {
+      continue;
+    }
+    if (directory.IsProjectRoot()) {
+      findings.AddInodeProblem(
+          {summary.id,
+           "is the root of a project outside its outer project; run `hivefs fsck --repair`"});
+      findings.suspect_inodes.push_back(summary.id);
+    } else {
+      findings.AddInodeProblem({summary.id,
+                                "belongs to another project than its parent, so snapshots and "
+                                "mirrors may omit it; replace it with a copy (`cp -a`)"});
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> CheckProjectUsage(ShardRouter& router, ShardId shard, AuditFindings& findings) {
   if (!CheckProjectLevels(*router.GetShardMap()).ok()) co_return Status();
   const auto mismatches = HIVEFS_CO_TRY(co_await router.Call(shard, RecountUsageRequest{}));
@@ -154,11 +184,13 @@ Task<Result<AuditFindings>> AuditMetadataShard(ShardRouter& router, ShardInfo sh
     }
   }
   HIVEFS_CO_TRY(co_await CheckProjectUsage(router, shard.id, findings));
+  const ProjectParents projects = HIVEFS_CO_TRY(co_await ProjectParents::Load(router));
   for (InodeId last;;) {
     const std::vector<DirectorySummary> summaries =
         HIVEFS_CO_TRY(co_await router.Call(shard.id, ListDirectoriesRequest{last}));
     if (summaries.empty()) co_return findings;
     HIVEFS_CO_TRY(co_await CheckDirectories(router, summaries, findings));
+    HIVEFS_CO_TRY(co_await CheckDirectoryProjects(router, projects, summaries, findings));
     last = summaries.back().id;
   }
 }
@@ -168,7 +200,10 @@ Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings,
   std::set suspects(findings.suspect_inodes.begin(), findings.suspect_inodes.end());
   findings.suspect_inodes.clear();
   std::optional<LinkRepair> repair;
-  if (repair_time) repair = LinkRepair{*repair_time};
+  if (repair_time && !suspects.empty()) {
+    ProjectParents projects = HIVEFS_CO_TRY(co_await ProjectParents::Load(router));
+    repair = LinkRepair{*repair_time, std::move(projects)};
+  }
   while (!suspects.empty()) {
     std::set<InodeId> batch;
     while (!suspects.empty() && batch.size() < kMaxSuspectCount) {

@@ -24,35 +24,69 @@ EntryStep MakeRemovalStep(const FoundEntry& entry, Timestamp time) {
 }
 
 // The lost parent may have been all that kept other users from the inodes below it.
-Task<Result<InodeId>> CreatePrivateDirectory(ShardRouter& router, Timestamp time) {
-  const ShardId shard = router.GetShardMap()->GetMetadataShard(kRootInode).id;
-  const uint64_t serial =
-      HIVEFS_CO_TRY(co_await router.Call(shard, metadata::AllocateSerialsRequest{1}));
-  const InodeId id = MakeInodeId(serial, GetSlot(kRootInode));
-  const std::string name = fmt::format("recovered-{}", id);
+Task<Status> CreatePrivateDirectory(ShardRouter& router, InodeId parent, std::string name,
+                                    InodeId id, ProjectId project, Timestamp time) {
+  CreateOperation create{.parent = parent,
+                         .name = name,
+                         .inode = id,
+                         .mode = S_IFDIR | S_IRWXU,
+                         .time = time,
+                         .acquire = false};
+  if (project != kRootProject) create.project = project;
   Steps steps;
-  steps.emplace_back(CreateOperation{.parent = kRootInode,
-                                     .name = name,
-                                     .inode = id,
-                                     .mode = S_IFDIR | S_IRWXU,
-                                     .time = time,
-                                     .acquire = false});
-  steps.emplace_back(EntryStep{kRootInode, name, {}, id, S_IFDIR, time});
-  HIVEFS_CO_TRY(co_await SendRepairSteps(router, std::move(steps)));
-  co_return id;
+  steps.emplace_back(std::move(create));
+  steps.emplace_back(EntryStep{parent, name, {}, id, S_IFDIR, time});
+  co_return co_await SendRepairSteps(router, std::move(steps));
 }
 
-// Gives link number `index` of `inode` an entry in the repair's directory.
+Task<Result<InodeId>> GetRecoveryDirectory(ShardRouter& router, ProjectId project,
+                                           LinkRepair& repair);
+
+// Creates the root of `project` again if it is lost, as a recovered inode of the outer project.
+Task<Status> EnsureProjectRoot(ShardRouter& router, ProjectId project, LinkRepair& repair) {
+  const InodeId id = GetProjectRoot(project);
+  const InodeMap inodes = HIVEFS_CO_TRY(co_await ReadInodes(router, {id}));
+  const Inode& root = inodes.at(id);
+  if (root.id && root.attributes.link_count == 0)
+    co_return MakeError(ErrorCode::kBusy, "the removed root of project {} is still open", project);
+  if (root.id) co_return Status();
+  const ProjectId outer_project = repair.projects.FindParent(project).value_or(kRootProject);
+  const InodeId parent =
+      HIVEFS_CO_TRY(co_await GetRecoveryDirectory(router, outer_project, repair));
+  co_return co_await CreatePrivateDirectory(router, parent, fmt::format("{}", id), id, project,
+                                            repair.time);
+}
+
+// An inode never changes its project, and a snapshot of a directory has only the inodes of the
+// directory's project. So each project needs its own directory.
+Task<Result<InodeId>> GetRecoveryDirectory(ShardRouter& router, ProjectId project,
+                                           LinkRepair& repair) {
+  if (repair.directories.contains(project)) co_return repair.directories.at(project);
+  InodeId root = kRootInode;
+  if (project != kRootProject) {
+    HIVEFS_CO_TRY(co_await EnsureProjectRoot(router, project, repair));
+    root = GetProjectRoot(project);
+  }
+  const ShardId shard = router.GetShardMap()->GetMetadataShard(root).id;
+  const uint64_t serial =
+      HIVEFS_CO_TRY(co_await router.Call(shard, metadata::AllocateSerialsRequest{1}));
+  const InodeId id = MakeInodeId(serial, GetSlot(root));
+  HIVEFS_CO_TRY(co_await CreatePrivateDirectory(router, root, fmt::format("recovered-{}", id), id,
+                                                project, repair.time));
+  co_return repair.directories[project] = id;
+}
+
+// Gives link number `index` of `inode` an entry in the recovery directory of its parent's project.
 Task<Status> AddRecoveredEntry(ShardRouter& router, const Inode& inode, size_t index,
                                LinkRepair& repair) {
-  if (!repair.directory)
-    repair.directory = HIVEFS_CO_TRY(co_await CreatePrivateDirectory(router, repair.time));
+  const ProjectId project = repair.projects.FindDirectoryProject(inode).value_or(kRootProject);
+  const InodeId directory = HIVEFS_CO_TRY(co_await GetRecoveryDirectory(router, project, repair));
   std::string name = fmt::format("{}", inode.id);
   if (index > 0) name += fmt::format("-{}", index);
   Steps steps;
-  steps.emplace_back(LinkStep{inode.id, 0, repair.directory, name, repair.time});
+  steps.emplace_back(LinkStep{inode.id, 0, directory, name, repair.time});
   steps.emplace_back(
-      EntryStep{repair.directory, name, {}, inode.id, inode.attributes.mode & S_IFMT, repair.time});
+      EntryStep{directory, name, {}, inode.id, inode.attributes.mode & S_IFMT, repair.time});
   co_return co_await SendRepairSteps(router, std::move(steps));
 }
 
@@ -86,7 +120,11 @@ Task<Status> RepairDirectory(ShardRouter& router, const Inode& inode,
     }
     HIVEFS_CO_TRY(co_await SendRepairSteps(router, std::exchange(steps, {})));
     const std::set<InodeId> cyclic = HIVEFS_CO_TRY(co_await FindCycles(router, {inode.id}));
-    if (cyclic.empty()) co_return Status();
+    // No rename can return a project's root from a directory of the wrong project.
+    const InodeMap parents = HIVEFS_CO_TRY(co_await ReadInodes(router, {kept.directory}));
+    const bool is_misplaced_root =
+        inode.IsProjectRoot() && repair.projects.IsMisplaced(inode, parents.at(kept.directory));
+    if (cyclic.empty() && !is_misplaced_root) co_return Status();
     steps.emplace_back(MakeRemovalStep(kept, time));
   }
   HIVEFS_CO_TRY(co_await SendRepairSteps(router, std::move(steps)));

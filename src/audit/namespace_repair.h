@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "audit/project_parents.h"
 #include "protocol/audit.h"
 #include "protocol/inode.h"
 #include "rpc/shard_router.h"
@@ -8,7 +11,10 @@ namespace hivefs::audit {
 
 struct LinkRepair {
   Timestamp time;
-  InodeId directory;  // Created for the first unreachable inode, with access only for root.
+  ProjectParents projects;
+  // Each is created in its project's root for the first unreachable inode, with access only for
+  // root.
+  std::map<ProjectId, InodeId> directories;
 };
 
 // Makes `inode`, which is a default Inode if it is absent, agree with `entries`, which are all that

@@ -161,7 +161,8 @@ void AddFsckCommand(CLI::App& program) {
                    "Also hash every chunk, and compare the replicas of every shard");
   command.add_flag(
       "--repair", arguments.repairs_entries,
-      "First make entries and link counts agree; unreachable inodes move to /recovered-N");
+      "First make entries and link counts agree; unreachable inodes move to recovered-N in the "
+      "root of their project or of the pool");
   AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
   AddJsonFlag(command, arguments.use_json);
 }
