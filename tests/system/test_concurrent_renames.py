@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.known_issues import expect_known_issue
+
 pytestmark = pytest.mark.kernel
 
 HOST_COUNT = 3
@@ -82,6 +84,19 @@ def test_each_exchange_takes_effect(cluster, create_job):
         inodes = [os.stat(mount / name).st_ino for name in names]
         assert race_renames(cluster, *names, RENAME_EXCHANGE) == [0] * HOST_COUNT, names
         assert [os.stat(mount / name).st_ino for name in reversed(names)] == inodes, names
+
+
+def test_the_loser_of_a_rename_without_replacement_gets_enoent(cluster):
+    errors = set()
+    for index in list_rounds():
+        os.mknod(cluster.get_mount(0) / f"queue/{index}")
+        cluster.drain(0)
+        results = race_renames(cluster, f"queue/{index}", f"claimed/{index}", RENAME_NOREPLACE)
+        assert results.count(0) == 1
+        errors.update(results[1:])
+    assert errors <= {errno.ENOENT, errno.EEXIST}
+    with expect_known_issue("the lookups of two equal names look alike", is_race=True):
+        assert errors == {errno.ENOENT}
 
 
 def test_rename_between_links_of_one_file_keeps_both(mounts):
