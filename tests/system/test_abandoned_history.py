@@ -96,7 +96,7 @@ def create_two_histories(start_cluster, replica_count):
 
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_count):
-    cluster, *_ = create_two_histories(start_cluster, replica_count)
+    cluster, *files = create_two_histories(start_cluster, replica_count)
     log_sizes = {node: len(cluster.read_log(node)) for node in FIRST_NODES}
 
     def list_events(pattern):
@@ -121,6 +121,7 @@ def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_c
         ]
         assert earlier_copies, f"{node} removed shard {shard}, which no other first node received"
         installations.remove(earlier_copies[0])
+    keep_one_history(cluster, files, keeps_present=True)
 
 
 def test_node_add_repeats_no_id_of_a_node_that_its_directory_knows(start_cluster):

@@ -72,7 +72,7 @@ class Audit:
         self.random = random.Random(seed)
         self.workers = Workers(cluster, record_directory, seed)
         self._record_directory = record_directory
-        self._discard_counts = {}
+        self._drained_log_sizes = {}
         self.recorder = Recorder(record_directory, self.workers.hosts[0])
         # The injector's draws depend on the nodes' files, so it must not share the generator.
         self.faults = FaultInjector(cluster, self.recorder, self.workers, random.Random(seed))
@@ -90,10 +90,16 @@ class Audit:
 
     def drain_host(self, host, acknowledges_loss=False):
         """Discarded stores count as a loss. Their msync has failed, and the checks judge that."""
-        discard_count = self.cluster.read_log(host).count("stores to a mapping of inode")
-        acknowledges_loss |= discard_count > self._discard_counts.get(host, 0)
-        self._discard_counts[host] = discard_count
-        return record_drain(self.recorder, self.workers.mounts[host], host, acknowledges_loss)
+
+        def is_loss_expected():
+            log = self.cluster.read_log(host)[self._drained_log_sizes.get(host, 0):]
+            has_other_loss = "lost uncommitted changes" in log or "journal damage" in log
+            return acknowledges_loss or ("stores to a mapping of" in log and not has_other_loss)
+
+        has_loss = record_drain(self.recorder, self.workers.mounts[host], host, is_loss_expected)
+        if has_loss:
+            self._drained_log_sizes[host] = len(self.cluster.read_log(host))
+        return has_loss
 
     @contextlib.contextmanager
     def enter_workload(self, workload_class, host):

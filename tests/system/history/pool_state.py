@@ -16,12 +16,12 @@ from history.checks.timeline import VISIBILITY_SECONDS
 from history.parity import has_valid_parity
 
 
-def record_drain(recorder, mount, host, acknowledges_loss=False):
+def record_drain(recorder, mount, host, is_loss_expected=lambda: False):
     """Returns whether it has acknowledged a loss."""
     with recorder.record_call("drain", host=host) as result:
         command = ("drain", mount, "--timeout", VISIBILITY_SECONDS)
         process = run_hivefs(*command, check=False)
-        has_loss = acknowledges_loss and "--acknowledge-loss" in process.stderr
+        has_loss = "--acknowledge-loss" in process.stderr and is_loss_expected()
         if has_loss:
             process = run_hivefs(*command, "--acknowledge-loss", check=False)
         if has_loss and process.returncode == 0:

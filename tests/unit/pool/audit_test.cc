@@ -180,7 +180,8 @@ TEST_F(AuditTest, ReportsAChunkThatIsNotIndexed) {
   for (size_t index = 0; index < nodes_.size(); ++index) DamageCopy(index, chunk_);
   PlantIndexEntry(ChunkIndexEntry{0, 1});
   Counts counts = CountProblems();
-  counts[1] = 0;  // A replica may have dropped its damaged copy of the unindexed chunk.
+  EXPECT_LE(counts[1], nodes_.size());  // A replica may have dropped its damaged copy.
+  counts[1] = 0;
   EXPECT_EQ(counts, (Counts{1, 0, 0, 0, 0, 0}));
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 kernel_model::KernelOptions GenerateKernelOptions(SeededRandom& random, bool is_fault_free) {
   return {
-      .version = random.PickValue<kernel_model::LinuxVersion>({{5, 14}, {6, 1}, {6, 12}, {7, 3}}),
+      .version =
+          random.PickValue<kernel_model::LinuxVersion>({{5, 14}, {6, 1}, {6, 12}, {7, 0}, {7, 3}}),
       .preemption_probability = random.PickValue({0.0, 0.05, 0.3}),
       .preemption_time = {.minimum = 1us,
                           .maximum = random.PickValue<Duration>({100us, 3ms}),
