@@ -16,7 +16,7 @@ mv node-0 disk
 mkdir node-0 /var/lib/hivefs-node
 mount --bind disk node-0
 STATE_DIRECTORY=$2 "$0" node run --config config/node-0/node.toml &
-until compgen -G "$2/*.authority"; do kill -0 $!; sleep 0.1; done
+until compgen -G "$2/*.authority" && compgen -G "$2/*.disks"; do kill -0 $!; sleep 0.1; done
 kill $!
 wait
 umount --lazy node-0  # The kernel releases the files of an io_uring after its process has ended.
