@@ -116,5 +116,43 @@ TEST_F(UnavailableShardTest, NewDirectoriesGoToAvailableShards) {
   EXPECT_OK(status.value_or(Status(ErrorCode::kTimeout, "a mkdir still waits")));
 }
 
+class ContendedNameTest : public DelayedRequestTest {
+ protected:
+  static constexpr size_t kHostCount = 8;
+
+  ContendedNameTest() : DelayedRequestTest({.host_count = kHostCount, .metadata_shard_count = 6}) {}
+};
+
+// Known issue: a transaction that meets a changed entry starts again, and has no priority.
+TEST_F(ContendedNameTest, ARenameAcrossShardsIsExpectedToStarveBesideRenamesWithinOneShard) {
+  const std::shared_ptr<const ShardMap> map = cluster_.router().GetShardMap();
+  const ShardId shared_shard = map->GetMetadataShard(CreateSharedDirectory("/shared")).id;
+  std::string directory = "/work";
+  while (map->GetMetadataShard(CreateSharedDirectory(directory)).id == shared_shard)
+    directory += "+";
+  CommitFile(0, directory + "/new", "content");
+  bool is_finished = false;
+  std::vector<Future<Status>> loads;
+  for (size_t index = 1; index < kHostCount; ++index) {
+    loads.push_back(StartOnHost(index, [&, index](SimulatedMount& mount) -> Task<Status> {
+      const InodeId shared = HIVEFS_CO_TRY(co_await mount.ResolvePath("/shared")).inode;
+      const std::string name = fmt::format("new-{}", index);
+      while (!is_finished) {
+        HIVEFS_CO_TRY(co_await mount.filesystem().MakeSymlink({}, shared, name, "target"));
+        HIVEFS_CO_TRY(co_await mount.Rename("/shared/" + name, "/shared/latest"));
+      }
+      co_return Status();
+    }));
+  }
+  simulator_.fabric().latency() = {.minimum = 5ms, .maximum = 6ms};
+  simulator_.RunFor(3s);
+  const Future<Status> call = StartOnHost(
+      0, [&](SimulatedMount& mount) { return mount.Rename(directory + "/new", "/shared/latest"); });
+  EXPECT_FALSE(Await(AwaitFor(40s, call))) << "the known issue no longer shows";
+  is_finished = true;
+  EXPECT_OK(AwaitResult(call));
+  for (const Future<Status>& load : loads) EXPECT_OK(AwaitResult(load));
+}
+
 }  // namespace
 }  // namespace hivefs
