@@ -45,11 +45,8 @@ Task<Status> Coordinator::RunTransaction(BeginCommand begin,
     if (status.ok() || vote.status().code() == ErrorCode::kConflict) status = vote.status();
   }
   if (status.ok() && directory_move != nullptr) {
-    const auto read_parent = [this](InodeId directory) {
-      return context_.router.Call(context_.GetShardOf(directory), GetParentRequest{directory},
-                                  GetTime() + kVoteTimeout);
-    };
-    status = co_await CheckNoCycle(*directory_move, begin.transaction.outcome.reply, read_parent);
+    status = co_await CheckNoCycle(*directory_move, begin.transaction.outcome.reply,
+                                   [this](InodeId directory) { return ReadParent(directory); });
   }
   const Decision decision =
       co_await Decide(number, status.ok() ? Decision::kCommit : Decision::kAbort);
@@ -57,6 +54,30 @@ Task<Status> Coordinator::RunTransaction(BeginCommand begin,
     co_return MakeError(ErrorCode::kConflict, "transaction {} was aborted", number);
   }
   co_return status;
+}
+
+// Without the lock, the walk can see a cycle that never existed. So the transaction repeats it, and
+// reports all other errors.
+Task<Status> Coordinator::ProbeDirectoryMove(const RenameOperation& move, ExecuteReply reply) {
+  const auto read_inode = [this](InodeId inode) -> Task<Status> {
+    co_return (co_await ReadParent(inode)).status();
+  };
+  std::vector<Task<Status>> probes;
+  probes.push_back(
+      CheckNoCycle(move, reply, [this](InodeId directory) { return ReadParent(directory); }));
+  for (const InodeId inode : {reply.target, reply.replaced}) {
+    if (inode) probes.push_back(read_inode(inode));
+  }
+  for (const Status& status : co_await AwaitAll(std::move(probes))) {
+    if (status.code() == ErrorCode::kTimeout || status.code() == ErrorCode::kUnavailable)
+      co_return status;
+  }
+  co_return Status();
+}
+
+Task<Result<InodeId>> Coordinator::ReadParent(InodeId directory) {
+  co_return co_await context_.router.Call(context_.GetShardOf(directory),
+                                          GetParentRequest{directory}, GetTime() + kVoteTimeout);
 }
 
 bool Coordinator::HasUndeliveredCommit() const {

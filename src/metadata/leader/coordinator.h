@@ -19,10 +19,15 @@ class Coordinator {
   // `directory_move`, if not null, is checked for a cycle before the decision.
   Task<Status> RunTransaction(BeginCommand begin, const std::map<ShardId, Steps>& remote_steps,
                               const RenameOperation* directory_move);
+  // Fails unless the shards of the directories that `move` changes, and of their
+  // ancestors, answer. A transaction that waited for one of them would hold the pool's only rename
+  // lock.
+  Task<Status> ProbeDirectoryMove(const RenameOperation& move, ExecuteReply reply);
   // True while a participant may lack a commit decision that this shard has applied.
   bool HasUndeliveredCommit() const;
 
  private:
+  Task<Result<InodeId>> ReadParent(InodeId directory);
   // Returns the decision in force, and delivers it in the background.
   Task<Decision> Decide(uint64_t number, Decision decision);
   // Ends the intents of transactions whose records an accepted data loss has removed.

@@ -13,11 +13,11 @@ constexpr Duration kLockTimeout = 1s;
 constexpr Duration kMinBackoff = 2ms;
 constexpr Duration kMaxBackoff = 200ms;
 
-// True if the attempt had no effect that a new one would repeat, and a new one may succeed.// The
-// caller of a mkdir holds the parent's lock, so it must not wait for an unrelated shard.
+// The caller of a mkdir holds the parent's lock, so it must not wait for an unrelated shard.
 constexpr Duration kAllocationTimeout = 2s;
 constexpr Duration kShardAvoidanceDuration = 30s;
 
+// True if the attempt had no effect that a new one would repeat, and a new one may succeed.
 bool IsRetryable(const Status& status) {
   // Another node has refused this one. As a stored outcome, the host would take it for a refusal of
   // its own connection, and repeat the request for ever.
@@ -208,6 +208,10 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   HIVEFS_CO_TRY(AddLinkConditions(request, plan));
   HIVEFS_CO_TRY(AdaptToDanglingEntries(unlinked_inodes, plan));
   Outcome outcome = MakeOutcome(plan);
+  const auto* directory_move =
+      plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr;
+  if (directory_move != nullptr)
+    HIVEFS_CO_TRY(co_await coordinator_.ProbeDirectoryMove(*directory_move, outcome.reply));
   Steps local_steps;
   local_steps.reserve(plan.steps.size());
   std::map<ShardId, Steps> remote_steps;
@@ -220,7 +224,7 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   if (!remote_steps.empty() || plan.moves_directory) {
     const Status status = co_await coordinator_.RunTransaction(
         {context_.replica.GetShardId(), {key, std::move(outcome)}, std::move(local_steps)},
-        remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
+        remote_steps, directory_move);
     if (create != nullptr && status.code() == ErrorCode::kTimeout)
       AvoidShard(context_.GetShardOf(create->inode));
     co_return status;

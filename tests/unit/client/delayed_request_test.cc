@@ -116,6 +116,62 @@ TEST_F(UnavailableShardTest, NewDirectoriesGoToAvailableShards) {
   EXPECT_OK(status.value_or(Status(ErrorCode::kTimeout, "a mkdir still waits")));
 }
 
+TEST_F(UnavailableShardTest, AMoveBelowAnUnavailableAncestorDelaysNoOtherMove) {
+  struct Tree {
+    InodeId ancestor, source, target, moved;
+  };
+  std::vector<Tree> trees;
+  for (int index = 0; index < 40; ++index) {
+    const auto create = [&](const char* path) {
+      return CreateSharedDirectory(fmt::format("/{}{}", index, path));
+    };
+    trees.push_back({create(""), create("/source"), create("/target"), create("/source/moved")});
+  }
+  simulator_.RunFor(5s);
+  const std::shared_ptr<const ShardMap> map = cluster_.router().GetShardMap();
+  std::vector<NodeId> killed_nodes;
+  const auto is_available = [&](InodeId inode) {
+    return std::ranges::count_if(map->GetMetadataShard(inode).nodes, [&](NodeId node) {
+             return std::ranges::count(killed_nodes, node) > 0;
+           }) < 2;
+  };
+  const auto has_available_participants = [&](const Tree& tree) {
+    return std::ranges::all_of(std::array{kRootInode, tree.source, tree.target, tree.moved},
+                               is_available);
+  };
+  const auto blocked = std::ranges::find_if(trees, [&](const Tree& tree) {
+    killed_nodes = map->GetMetadataShard(tree.ancestor).nodes;
+    killed_nodes.resize(2);
+    return has_available_participants(tree);
+  });
+  ASSERT_NE(blocked, trees.end());
+  const auto unrelated = std::ranges::find_if(trees, [&](const Tree& tree) {
+    return has_available_participants(tree) && is_available(tree.ancestor);
+  });
+  ASSERT_NE(unrelated, trees.end());
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (std::ranges::count(killed_nodes, node.GetInfo().id) > 0) node.process().Pause();
+  }
+  simulator_.RunFor(10s);
+
+  const auto start_move = [&](size_t host_index, InodeId source, InodeId target) {
+    return StartOnHost(host_index, [=](SimulatedMount& mount) {
+      return mount.filesystem().Rename(source, "moved", target, "moved", RenameMode::kReplace);
+    });
+  };
+  const Future<Status> blocked_move = start_move(0, blocked->source, blocked->target);
+  for (int index = 0; index < 6; ++index) {
+    simulator_.RunFor(1s);
+    const Future<Status> move = start_move(1, unrelated->source, unrelated->target);
+    ASSERT_OK(Await(AwaitFor(3s, move)).value_or(Status(ErrorCode::kTimeout, "the move waits")));
+    std::swap(unrelated->source, unrelated->target);
+  }
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (std::ranges::count(killed_nodes, node.GetInfo().id) > 0) node.process().Resume();
+  }
+  EXPECT_OK(AwaitResult(blocked_move));
+}
+
 class ContendedNameTest : public DelayedRequestTest {
  protected:
   static constexpr size_t kHostCount = 8;
