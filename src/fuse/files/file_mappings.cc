@@ -52,9 +52,11 @@ Task<Status> FileMappings::WriteBackAllStores() {
 }
 
 void FileMappings::RecordFailedWriteback(const KernelFileInode& node, const Status& error) {
-  if (!writeback_errors_.HasUnreportedError(node.id))
+  if (!writeback_errors_.HasUnreportedError(node.id) ||
+      !filesystem_.GetHostStatus().has_unreported_loss) {
     spdlog::error("stores to a mapping of inode {} were discarded: {}", node.inode,
                   error.message());
+  }
   writeback_errors_.RecordError(node, error);
   filesystem_.RecordDiscardedStores();
 }

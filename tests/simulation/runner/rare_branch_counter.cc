@@ -31,10 +31,12 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.connection_relayed", "relaying through"},
 };
 
+constexpr std::string_view kDiscardedStores = "stores to a mapping of inode";
+
 // A host that has logged none of these has no loss to report.
 constexpr std::string_view kLossCauses[] = {
     "this mount continues as journal", "which are exported instead", "has lost uncommitted changes",
-    "an offline journal of this host"};
+    "an offline journal of this host", kDiscardedStores};
 
 class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -52,7 +54,9 @@ class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null
     if (std::ranges::any_of(kLossCauses,
                             [&](auto cause) { return text.find(cause) != text.npos; })) {
       const std::string caller = SimulatedLoop::DescribeCaller();
-      ++event_counts_["loss_cause." + caller.substr(caller.rfind(' ') + 1)];
+      const std::string host = caller.substr(caller.rfind(' ') + 1);
+      ++event_counts_["loss_cause." + host];
+      if (text.starts_with(kDiscardedStores)) ++event_counts_["discarded_stores." + host];
     }
     output_logger_.log(message.level, message.payload);
   }

@@ -52,7 +52,8 @@ void WorkloadContext::CheckError(const Status& status, std::string_view operatio
 
 void WorkloadContext::AcknowledgeLoss(const SimulatedHost& host, SimulatedMount& mount) {
   const bool has_fault =
-      GetJournalLossCount(host) > 0 || hosts_with_ownership_faults_.contains(host.name());
+      GetJournalLossCount(host) > 0 || hosts_with_ownership_faults_.contains(host.name()) ||
+      event_counts_.contains("discarded_stores." + host.name());  // As beside another owner.
   if (mount.filesystem().GetHostStatus().has_unreported_loss &&
       (!has_fault || CountLossCauses(host) == drained_cause_counts_[host.name()])) {
     ReportViolation("drain", host.name() + " reports a loss without a cause");
