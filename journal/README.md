@@ -736,3 +736,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2160](bugs/2160-index-merge-deadlocks-full-node.md) An index merge deadlocked the nodes of a full pool
 - [2161](bugs/2161-writes-after-a-trim-stall-the-pool.md) Small writes after a trim stalled the whole pool
 - [2162](bugs/2162-many-xattrs-stall-the-pool.md) Many xattrs of one inode stalled the whole pool
+- [2089](bugs/2089-four-kernel-seeds.md) Four kernel seeds that failed while the schedules changed
+- [2240](bugs/2240-several-hosts-succeeded-in-one-rename.md) Several hosts succeeded in one `rename`
+- [2241](bugs/2241-repair-moved-inodes-out-of-their-project.md) `fsck --repair` moved inodes out of their project
+- [2242](bugs/2242-blocked-move-held-the-rename-lock.md) A directory move that needed an unavailable shard stalled all other moves

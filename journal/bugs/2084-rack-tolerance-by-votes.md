@@ -18,3 +18,5 @@ it could make the third base voter a holder whose space nobody had checked. `nod
 
 **Tests.** `RacksTest` compares the reports with the removal of each rack, for nine layouts and each dead node, and checks every map of a removal.
 `test_a_removal_that_puts_too_many_fragments_in_one_rack_is_refused_and_reported` fails without the fix.
+
+**A second tester** found the third form in the balancer's moves too, because only an evacuation shrank the group. Every move does that now. `NoMapOfARebalancingDependsOnOneRack` shows it.

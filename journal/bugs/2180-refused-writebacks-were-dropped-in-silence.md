@@ -23,3 +23,6 @@ and `drain` looked for it only among the files that were still open.
 Stores that a host discards because another host has the file now fail `drain` too.
 
 **Test.** All of `tests/system/test_accepted_stores.py` fails on 0.4.0. The test of [987](987-truncating-open-failed-an-fsync.md) and `test_refused_writeback_leaves_no_bytes_in_the_page_cache` need a refused writeback, so they now open their files at a quota instead of filling the pool.
+
+**Open: a regression.** A second tester used up a full pool's reserve with one mapping of 160 MiB, so another host's confirmed write could not commit until a file was deleted. The fix stays, because it replaces a silent
+loss with a stall. `test_stores_leave_the_reserve_to_confirmed_writes` is its expected failure.

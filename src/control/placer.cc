@@ -119,15 +119,14 @@ void Placer::EvacuateReplica(ShardInfo& shard, NodeId source, bool is_source_dea
   NodeId target = SelectNode(shard, index);
   if (!target && is_urgent) target = SelectNode(shard, index, /*margin=*/0);
   if (target) {
+    const bool is_only_move =
+        std::ranges::all_of(shard.leaving_nodes, [&](NodeId node) { return node == target; });
     MoveReplica(shard, source, target);
-    if (is_source_dead && IsBaseIndex(index) && shard.leaving_nodes.size() == 1)
-      shard.substitute_node = target;
+    if (is_source_dead && IsBaseIndex(index) && is_only_move) shard.substitute_node = target;
   } else if (!IsBaseIndex(index)) {
     RemoveExtraVoter(shard, source);
-  } else {
-    return;
+    RemoveRackDependentVoters(shard);
   }
-  RemoveRackDependentVoters(shard);
 }
 
 // A group that has lost one of five voters can have two of four in one rack. ResizeGroups would
@@ -241,6 +240,7 @@ void Placer::MoveReplica(ShardInfo& shard, NodeId source, NodeId target) {
   shard.leaving_nodes.push_back(source);
   ++move_counts_[target];
   AddVoters(shard, old_count);  // `target` may have been an extra voter.
+  RemoveRackDependentVoters(shard);
 }
 
 bool Placer::HasOnlyCandidates(const ShardInfo& shard) const {

@@ -8,8 +8,10 @@ import pytest
 
 from harness.commands import run_hivefs, wait_until
 from harness.files import MIB, generate_bytes, write_file
+from harness.known_issues import expect_known_issue
 from harness.limits import fill_until_refused
 from harness.mappings import LIBC, map_descriptor, store_and_unmap
+from harness.offline_writes import write_durably
 from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
@@ -75,3 +77,18 @@ def test_stores_beyond_a_full_pool_and_a_full_journal_count_as_a_loss(start_clus
     cluster.collect_garbage()
     assert_loss_is_reported(cluster)
     cluster.assert_consistent()
+
+
+def test_stores_leave_the_reserve_to_confirmed_writes(start_cluster):
+    cluster = start_cluster(nodes=1, node_capacity="128MiB", fault_injection=True)
+    address = map_file(cluster.get_mount(0) / "mapped", 48 * MIB, os.O_CREAT)
+    with open_descriptor(cluster.get_mount(1) / "result", os.O_WRONLY | os.O_CREAT) as descriptor:
+        cluster.drain(1)
+        cluster.partition("host-1")
+        write_durably(descriptor, generate_bytes(2 * MIB, seed=1))
+        fill_until_refused(cluster, cluster.get_mount(0), errno.ENOSPC)
+        store_and_unmap(address, generate_bytes(48 * MIB, seed=2))
+        run_hivefs("drain", cluster.get_mount(0), "--timeout=3", check=False)
+        cluster.heal("host-1")
+        with expect_known_issue("writebacks use the whole reserve", is_race=True):
+            cluster.drain(1, timeout=10)

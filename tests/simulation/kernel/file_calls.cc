@@ -151,7 +151,7 @@ Task<Result<size_t>> WriteDirect(const Process& process, File& file, uint64_t of
 }
 
 Task<Result<size_t>> WriteOnce(const Process& process, File& file, uint64_t offset,
-                               std::string bytes, bool& enters_new_page) {
+                               std::string bytes, bool& extends_file) {
   Inode& inode = file.inode;
   const Semaphore::Permit lock = co_await inode.lock.Acquire(kExclusiveLock);
   if ((file.flags & O_APPEND) != 0) offset = inode.attributes.size;
@@ -160,7 +160,7 @@ Task<Result<size_t>> WriteOnce(const Process& process, File& file, uint64_t offs
     std::ignore = co_await RequestAbsentXattr(process, inode, "security.capability");
     inode.has_no_capabilities = true;
   }
-  enters_new_page = (offset + bytes.size() - 1) / kPageSize * kPageSize >= inode.attributes.size;
+  extends_file = offset + bytes.size() > inode.attributes.size;
   co_return co_await WriteCached(process, file, offset, std::move(bytes));
 }
 
@@ -222,9 +222,9 @@ Task<Result<size_t>> WriteFile(const Process& process, File& file, uint64_t offs
   const Kernel& kernel = process.kernel;
   for (int attempt = 1;; ++attempt) {
     const uint64_t ended_wait_count = kernel.page_wait_count - kernel.page_waiters.size();
-    bool enters_new_page = false;
-    const Result<size_t> count = co_await WriteOnce(process, file, offset, bytes, enters_new_page);
-    const bool may_be_refused = kernel.SleepsWithPages() && enters_new_page &&
+    bool extends_file = false;
+    const Result<size_t> count = co_await WriteOnce(process, file, offset, bytes, extends_file);
+    const bool may_be_refused = kernel.SleepsWithPages() && extends_file &&
                                 kernel.page_wait_count > ended_wait_count && !process.has_signal;
     if (count.status().ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
       co_return count;

@@ -36,6 +36,19 @@ uint64_t CountShardsLostWithARack(const ShardMap& map) {
   });
 }
 
+// Counts among the maps of all moves that follow `map`.
+uint64_t CountRackDependentMaps(ShardMap map) {
+  uint64_t map_count = 0;
+  for (ShardMap previous_map; previous_map != map;) {
+    previous_map = std::exchange(map, PlanReplicaMoves(map, CreateConditions(map)));
+    map_count += CountShardsLostWithARack(map) != 0 ? 1 : 0;
+    for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+      for (ShardInfo& shard : shards) shard.leaving_nodes.clear();
+    }
+  }
+  return map_count;
+}
+
 TEST(RacksTest, EachShardThatARackWouldCostIsReportedAfterAnyNodeHasDied) {
   const std::vector<ShardMap> maps{CreateRackedMap("aabbc", 2),
                                    CreateRackedMap("aabbcc", 2),
@@ -80,13 +93,24 @@ TEST(RacksTest, NoMapOfARemovalDependsOnOneRackIfTheFirstAndTheLastDoNot) {
         map.nodes[index].is_removing = true;
         const ShardMap last_map = PredictPlacement(map, CreateConditions(map));
         if (CountShardsLostWithARack(last_map) != 0) continue;
-        for (ShardMap previous_map; previous_map != map;) {
-          previous_map = std::exchange(map, PlanReplicaMoves(map, CreateConditions(map)));
-          EXPECT_EQ(CountShardsLostWithARack(map), 0) << racks << " without index " << index;
-          for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-            for (ShardInfo& shard : shards) shard.leaving_nodes.clear();
-          }
-        }
+        EXPECT_EQ(CountRackDependentMaps(map), 0) << racks << " without index " << index;
+      }
+    }
+  }
+}
+
+TEST(RacksTest, NoMapOfARebalancingDependsOnOneRack) {
+  for (const std::string_view racks : {"abca", "abcab", "abcabc"}) {
+    for (const char rack : {'a', 'b', 'c'}) {
+      ShardMap map = CreateRackedMap(racks, 3);
+      map.nodes.push_back(CreateNode(racks.size() + 1, 0));
+      map.nodes.back().rack = rack;
+      EXPECT_EQ(CountRackDependentMaps(map), 0) << racks << " with another node in " << rack;
+      RunMoves(map);
+      for (size_t index = 0; index < map.nodes.size(); ++index) {
+        const ShardMap outage = PredictPlacement(map, CreateConditions(map, {map.nodes[index].id}));
+        if (CountShardsLostWithARack(outage) != 0) continue;
+        EXPECT_EQ(CountRackDependentMaps(outage), 0) << racks << rack << " after index " << index;
       }
     }
   }
