@@ -307,6 +307,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2201](decisions/2201-one-order-for-all-changes-of-names.md) One order for all of a host's changes of names
 - [2163](decisions/2163-one-budget-for-the-first-disk.md) One budget for the writers of the first disk
 - [2164](decisions/2164-commits-in-parts.md) The leader proposes a costly Commit in parts
+- [2088](decisions/2088-second-reading-of-changed-tests.md) Second reading of the tests that changed for 0.4.0 and 0.4.1
 
 ### Operation
 
@@ -740,3 +741,5 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2240](bugs/2240-several-hosts-succeeded-in-one-rename.md) Several hosts succeeded in one `rename`
 - [2241](bugs/2241-repair-moved-inodes-out-of-their-project.md) `fsck --repair` moved inodes out of their project
 - [2242](bugs/2242-blocked-move-held-the-rename-lock.md) A directory move that needed an unavailable shard stalled all other moves
+- [2090](bugs/2090-confirm-disk-ignored-a-later-node.md) `confirm-disk` gave up a running node that the emptied nodes did not know
+- [2091](bugs/2091-early-writeback-in-a-test.md) A test's stores were written back before its write was cancelled

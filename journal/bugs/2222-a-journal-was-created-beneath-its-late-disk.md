@@ -4,7 +4,7 @@ After a crash, the journal's disk (`nofail` in fstab) appeared 15 s late. The mo
 
 **Cause.** A mount created a missing journal without a check. A node has one for its data directories.
 
-**Fix.** If the journal is on another mount than the configuration, the mount records the configured path and its mount point in `CONFIG.journal-disk`. While that mount point is unused, a start fails before it creates the journal, its log or the target of its symlink. The record is beside the configuration, because `/var/lib/hivefs` may itself be the late disk.
+**Fix.** If the journal is on another mount than the configuration, the mount records the configured path and its mount point in `CONFIG.journal-disk-CHECKSUM`, one file for each journal path; a second tester had found that two mounts overwrote a shared one. While that mount point is unused, a start fails before it creates the journal, its log or the target of its symlink. The record is beside the configuration, because `/var/lib/hivefs` may itself be the late disk.
 
 **Rejected.** A check against fstab would miss mount units and manual mounts. The hive knows the host's journals, but not whether one is gone or only late.
 

@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "config/paths.h"
 #include "io/posix_file.h"
 
@@ -10,12 +11,16 @@ namespace hivefs {
 namespace {
 
 // The record has the journal's path as configured, and then its mount point, each with a newline.
-std::string GetRecordPath(const std::string& config_path) { return config_path + ".journal-disk"; }
+// Several mounts can share a configuration, so each journal has a record of its own.
+std::string GetRecordPath(const std::string& config_path, const std::string& journal_path) {
+  const std::string path = GetAbsolutePath(journal_path);
+  return fmt::format("{}.journal-disk-{:08x}", config_path, ComputeCrc32c(path));
+}
 
 }  // namespace
 
 Status CheckJournalDisk(const std::string& config_path, const std::string& journal_path) {
-  const std::string record_path = GetRecordPath(config_path);
+  const std::string record_path = GetRecordPath(config_path, journal_path);
   const Result<std::string> record = ReadFileContents(record_path);
   if (!record.ok()) return record.status().ToErrno() == ENOENT ? Status() : record.status();
   absl::string_view rest = *record;
@@ -29,7 +34,7 @@ Status CheckJournalDisk(const std::string& config_path, const std::string& journ
 }
 
 void RecordJournalDisk(const std::string& config_path, const std::string& journal_path) {
-  const std::string record_path = GetRecordPath(config_path);
+  const std::string record_path = GetRecordPath(config_path, journal_path);
   const std::string mount_point = FindMountPoint(journal_path);
   const std::string record = fmt::format("{}\n{}\n", GetAbsolutePath(journal_path), mount_point);
   const Result<std::string> old_record = ReadFileContents(record_path);

@@ -129,7 +129,21 @@ Task<bool> AcceptAnyMinority(ShardRouter& /*router*/, std::string /*config_path*
   co_return true;
 }
 
+// The first answers may all come from emptied nodes, whose maps lack the nodes that joined later.
+Task<Status> FetchMapsOfConfiguredNodes(ShardRouter& router, std::string config_path) {
+  constexpr Duration kMapTimeout = 2s;
+  const Config admin = HIVEFS_CO_TRY(LoadConfig(config_path));
+  std::vector<NodeInfo> nodes;
+  for (const std::string& address : admin.node_addresses) nodes.emplace_back().address = address;
+  for (Result<ShardMap>& map : co_await CallNodes(router.GetEndpoint(), nodes, GetShardMapRequest{},
+                                                  GetTime() + kMapTimeout)) {
+    if (map.ok()) router.UpdateShardMap(*std::move(map));
+  }
+  co_return Status();
+}
+
 Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
+  HIVEFS_CO_TRY(co_await FetchMapsOfConfiguredNodes(router, arguments.config_path));
   const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
   // A partition may separate `node` from a surviving node that `hivefs status` shows as up.
   ConfirmDiskRequest request{arguments.accept_data_loss, node.id, std::vector<NodeId>()};

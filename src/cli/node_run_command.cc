@@ -1,6 +1,7 @@
 #include "cli/node_run_command.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>

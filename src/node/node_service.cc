@@ -131,6 +131,17 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
   if (request.accept_data_loss) {
     co_await SleepUntil(start_time_ + kNewMapDelay);  // Running peers have made contact by then.
     co_await AdoptNewestPeerMap(*components_.router);
+  }
+  // With an outdated map, this node cannot ask a node that has joined later for its replicas.
+  std::set<NodeId> unknown_nodes;
+  for (const NodeId node : request.running_nodes.value_or(std::vector<NodeId>())) {
+    if (components_.router->GetShardMap()->FindNode(node) == nullptr) unknown_nodes.insert(node);
+  }
+  if (!unknown_nodes.empty()) {
+    co_return ConfirmDiskReply{.awaited_live_nodes =
+                                   GetNodeNames(*components_.router, unknown_nodes)};
+  }
+  if (request.accept_data_loss) {
     co_await reconciler_.OpenLostShards();
   } else if (const uint64_t count = reconciler_.unbootstrapped_shard_count(); count != 0) {
     co_return MakeError(ErrorCode::kFailedPrecondition,

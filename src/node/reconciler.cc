@@ -212,8 +212,7 @@ Task<Status> Reconciler::ApplyShardMap() {
   if (std::exchange(unbootstrapped_shard_count_, unbootstrapped_shard_count) == 0)
     LogBootstrapWait(*map, node, unbootstrapped_shard_count);
   if (!has_deferred_replicas && !is_compaction_started_) {
-    // A replica that is absent at a later start counts as lost, so the new ones become durable
-    // first.
+    // A replica that is absent at a later start counts as lost, so new ones become durable first.
     if (!components_.directories.has_held_replicas()) HIVEFS_CO_TRY(co_await raft.CompactLog());
     HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
     is_compaction_started_ = true;
@@ -224,9 +223,8 @@ Task<Status> Reconciler::ApplyShardMap() {
         });
     tasks_.Spawn(components_.restore_detector.AdvanceGenerations(raft));
   }
-  if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {
+  if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr))
     spdlog::warn("this node has been removed from the pool, and can be stopped");
-  }
   if (is_removed && !has_deferred_replicas) components_.chunk_store->ConfirmPlacement();
   has_deferred_replicas_ = has_deferred_replicas;
   applied_map_ = map;

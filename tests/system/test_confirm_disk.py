@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.commands import wait_until
 from harness.files import KIB, generate_bytes, write_file
+from harness.known_issues import expect_known_issue
 from test_shard_splits import list_shards
 
 DAMAGED_NODES = ("node-1", "node-2")
@@ -85,6 +86,42 @@ def test_repeated_confirmations_keep_the_replicas_of_a_slow_survivor(start_clust
     confirm_until_available(cluster)
     assert "rebuilding the replica" not in cluster.read_log("node-0")
     assert_contents(cluster, contents)
+
+
+def test_confirmation_waits_for_a_survivor_that_the_emptied_nodes_do_not_know(start_cluster):
+    cluster = start_pool(start_cluster)
+    contents = write_files(cluster, "kept")
+    cluster.up(nodes=4)
+    cluster.run_admin("node", "remove", "node-0")
+    cluster.run_cluster_command("stop", "node-0", "host-*")
+    cluster.collect_garbage()
+    cluster.kill(*DAMAGED_NODES)
+    for node in DAMAGED_NODES:
+        shutil.rmtree(cluster.directory / node)
+        (cluster.directory / node).mkdir()
+        shutil.rmtree(cluster.directory / "faults" / node / "undo", ignore_errors=True)
+        cluster.partition("node-3", peer=node)
+    cluster.start(*DAMAGED_NODES)
+    assert all("an answer from node id 4" in output for output in confirm_disks(cluster))
+    cluster.heal("node-*")
+    confirm_until_available(cluster)
+    assert_contents(cluster, contents)
+
+
+def test_confirmation_waits_for_a_survivor_that_opens_its_store(start_cluster):
+    cluster = start_pool(start_cluster)
+    write_files(cluster, "kept")
+    cluster.kill("node-0")
+    damage_stores(cluster)
+    cluster.run_cluster_command("disk-fault", "node-0", write_rate=100, path="/store/")
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.start, "node-0")
+        cluster.start(*DAMAGED_NODES)
+        time.sleep(3)
+        outputs = confirm_disks(cluster)
+        cluster.run_cluster_command("disk-fault", "node-0")
+    with expect_known_issue("a node answers no call while it opens its store", is_race=True):
+        assert all("an answer from node-0" in output for output in outputs)
 
 
 def test_repeated_confirmation_records_no_further_loss(start_cluster):

@@ -84,8 +84,8 @@ def test_write_that_is_killed_before_its_request_leaves_no_bytes_in_a_mapping(
         assert mapping[:] == remote_path.read_bytes() == b"content, stored"
 
 
-def test_writeback_does_not_store_a_cancelled_write(mounts):
-    path, remote_path = (mount / "file" for mount in mounts)
+def cancel_write_beside_stores(path, remote_path):
+    """Returns False if an early writeback, which awaits the owner, blocks the write."""
     path.write_bytes(b"content, mapped")
     with (
         open_descriptor(path, os.O_RDWR) as descriptor,
@@ -101,8 +101,17 @@ def test_writeback_does_not_store_a_cancelled_write(mounts):
             writer.stdin.write(b"KILLED!\n")
             time.sleep(0.5)
             writer.kill()
-            wait_until(lambda: "VmSize" not in read_status(writer.pid))
+            try:
+                wait_until(lambda: "VmSize" not in read_status(writer.pid), timeout=10)
+            except AssertionError:
+                return False
         writer.wait()
         with pytest.raises(OSError):
             mapping.flush()
         assert remote_path.read_bytes() == b"content, stored"
+    return True
+
+
+def test_writeback_does_not_store_a_cancelled_write(mounts):
+    """The kernel may start a writeback at any time, so the setup gets three attempts."""
+    assert any(cancel_write_beside_stores(*(mount / name for mount in mounts)) for name in "abc")

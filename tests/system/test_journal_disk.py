@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness.commands import run_command
+from harness.commands import run_command, wait_until
 from harness.files import write_file
 from harness.posix import requires_root
 
@@ -32,6 +32,10 @@ def test_a_mount_refuses_to_start_without_the_disk_of_its_journal(start_cluster,
         os.fsync(file.fileno())
     cluster.kill("host-0")
     cluster.start("node-0")
+    (second_mount := cluster.directory / "second").mkdir()
+    flags = ["--journal", f"{second_mount}.journal", "--journal-size=8MiB"]
+    with cluster.run_mount_process("host-0", second_mount, *flags):
+        wait_until(second_mount.is_mount)
     run_command("umount", "--lazy", mount_point)
     old_names = os.listdir(mount_point)
     with pytest.raises(AssertionError, match="the disk of journal .* is not mounted"):
@@ -44,5 +48,6 @@ def test_a_mount_refuses_to_start_without_the_disk_of_its_journal(start_cluster,
 
     cluster.run_cluster_command("stop", "host-0")
     run_command("umount", "--lazy", mount_point)
-    os.unlink(f"{cluster.get_config_path('host-0')}.journal-disk")
+    (record,) = cluster.get_config_path("host-0").parent.glob("*.journal-disk-*")
+    record.unlink()
     cluster.start("host-0")

@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.async_io import IORING_OP_READ, open_ring, requires_x86_64
-from harness.posix import open_descriptor
+from harness.posix import KERNEL_VERSION, open_descriptor
 from test_kernel_size import hold_lock, open_on_each_host
 
 pytestmark = [pytest.mark.kernel, requires_x86_64]
@@ -26,6 +26,7 @@ pytestmark = [pytest.mark.kernel, requires_x86_64]
 TAIL_SIZE = 6000
 READ_SIZE = 60_000  # It fits into a pipe.
 ROUND_COUNT = 8
+MAY_REFUSE_WRITES = KERNEL_VERSION < (7, 3)
 PATTERN = bytes(1 + offset % 251 for offset in range(5 * mmap.PAGESIZE))
 
 
@@ -36,7 +37,7 @@ def ignore_invalidated_pages(read):
         try:
             return read(descriptor, size, offset)
         except OSError as error:
-            if error.errno not in (errno.ENODATA, errno.EIO):
+            if not MAY_REFUSE_WRITES or error.errno not in (errno.ENODATA, errno.EIO):
                 raise
             return b""
 
@@ -144,6 +145,7 @@ def test_readers_beside_two_appenders_get_the_bytes_of_the_file(start_cluster):
             # The mount may refuse a request beside a splice. Python repeats the call after EINTR,
             # but the refusal of a later request makes it short.
             count = os.write(descriptor, record)
+            assert MAY_REFUSE_WRITES or count == len(record)
             content += record[:count]
             time.sleep(random.choice([0, 0.05]))
     assert remote_path.read_bytes() == content

@@ -38,6 +38,7 @@ Task<Result<std::vector<InodeId>>> VerifyLinks(PoolTree tree, ShardId shard,
   if (tree.number != kLiveTree) {
     VerifySnapshotLinksRequest request{{kRootProject, tree.number}};
     std::vector<InodeId> ids;
+    ids.reserve(links.size());
     for (const SnapshotLink& link : links) ids.push_back(link.directory);
     std::ranges::sort(ids);
     ids.erase(std::ranges::unique(ids).begin(), ids.end());

@@ -77,7 +77,7 @@ Result<MountPoint> PrepareMountPoint(const std::string& text, bool is_snapshot) 
   const std::string path = HIVEFS_TRY(NormalizeMountPath(text));
   while (true) {
     const Result<HostStatus> running_mount = ProbeMountPoint(path);
-    const Status status = running_mount.status();
+    const Status& status = running_mount.status();
     if (status.code() == ErrorCode::kTimeout) return status;
     const bool is_dead = status.code() == ErrorCode::kUnavailable;
     const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));

@@ -47,6 +47,11 @@ Status CheckLogsSurvived(const PoolStatus& status, const CommitIndexes& indexes)
   return {};
 }
 
+Task<> AcceptDataLoss(ShardRouter& router, NodeInfo node) {
+  std::ignore = co_await CallNode(router.GetEndpoint(), node,
+                                  ConfirmDiskRequest{.accept_data_loss = true}, kNoDeadline);
+}
+
 }  // namespace
 
 Task<Status> FaultSchedule::LoseMajority() {
@@ -101,10 +106,8 @@ Task<Status> FaultSchedule::LoseMajority() {
   TaskScope repetition;
   repetition.Spawn([&]() -> Task<> {
     for (;; co_await SleepFor(random_.GenerateDuration(0s, interval))) {
-      commands.Spawn([&router, node = random_.PickElement(damaged_nodes)->GetInfo()]() -> Task<> {
-        std::ignore = co_await CallNode(router.GetEndpoint(), node,
-                                        ConfirmDiskRequest{.accept_data_loss = true}, kNoDeadline);
-      });
+      const NodeInfo node = random_.PickElement(damaged_nodes)->GetInfo();
+      commands.Spawn(AcceptDataLoss(router, node));
     }
   });
   for (bool is_available = false; !is_available; co_await SleepFor(100ms)) {

@@ -107,6 +107,9 @@ TEST(RacksTest, NoMapOfARebalancingDependsOnOneRack) {
       map.nodes.back().rack = rack;
       EXPECT_EQ(CountRackDependentMaps(map), 0) << racks << " with another node in " << rack;
       RunMoves(map);
+      SetCapacities(map, {1, 2});
+      EXPECT_EQ(CountRackDependentMaps(map), 0) << racks << rack << " with capacities";
+      RunMoves(map);
       for (size_t index = 0; index < map.nodes.size(); ++index) {
         const ShardMap outage = PredictPlacement(map, CreateConditions(map, {map.nodes[index].id}));
         if (CountShardsLostWithARack(outage) != 0) continue;
