@@ -38,6 +38,7 @@ class CommitSplitterTest : public ShardStateTest {
 TEST_F(CommitSplitterTest, OrdinaryRecordsStayInOneEntry) {
   const InodeId file = CreateInode("file");
   std::vector<Operation> writes;
+  writes.reserve(2048);
   for (uint32_t index = 0; index < 2048; ++index)
     writes.emplace_back(MakeWrite(file, uint64_t{index} * 8 * 65536, 8, 65536, index));
   EXPECT_EQ(ApplyInParts(MakeCommitOf(writes)), 1);
