@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.async_io import IORING_OP_READ, open_ring, requires_x86_64
+from harness.known_issues import expect_known_issue
 from harness.posix import KERNEL_VERSION, open_descriptor
 from test_kernel_size import hold_lock, open_on_each_host
 
@@ -241,3 +242,28 @@ def test_reads_that_start_while_an_append_awaits_journal_space(start_cluster):
             os.kill(node_pid, signal.SIGCONT)
         assert write.result() == len(record)
         assert_reads_match([(offset, read.result()) for read in reads], content)
+
+
+@pytest.mark.skipif(not MAY_REFUSE_WRITES, reason="no reader sleeps with its pages")
+def test_appends_beside_readers_get_no_eintr(start_cluster):
+    cluster = start_cluster(nodes=1)
+    paths = [cluster.get_mount(index) / "log" for index in (0, 0, 1)]
+    paths[0].write_bytes(b"-")
+    write_once = ctypes.CDLL(None).write  # os.write repeats the call after EINTR.
+
+    def count_failed_appends(path):
+        failure_count, deadline = 0, time.monotonic() + 10
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            while time.monotonic() < deadline:
+                record = b"x" * random.randint(2000, 9000)
+                failure_count += write_once(descriptor, record, len(record)) != len(record)
+                time.sleep(random.choice([0, 0.05]))
+        return failure_count
+
+    with (
+        read_in_processes(paths[0], [os.pread] * 3, lambda size: max(0, size - TAIL_SIZE)),
+        ThreadPoolExecutor(len(paths)) as executor,
+    ):
+        failure_count = sum(executor.map(count_failed_appends, paths))
+    with expect_known_issue("the mount refuses a write beside a sleeping reader", is_race=True):
+        assert failure_count == 0
