@@ -743,3 +743,4 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2242](bugs/2242-blocked-move-held-the-rename-lock.md) A directory move that needed an unavailable shard stalled all other moves
 - [2090](bugs/2090-confirm-disk-ignored-a-later-node.md) `confirm-disk` gave up a running node that the emptied nodes did not know
 - [2091](bugs/2091-early-writeback-in-a-test.md) A test's stores were written back before its write was cancelled
+- [2092](bugs/2092-test-of-a-blocked-move-raced-its-handover.md) The test of a blocked move raced the move's handover

@@ -5,4 +5,4 @@ The killed writer could not exit meanwhile, and the test releases the file only 
 
 It then passed 50 of 50 runs. **What started the writeback is not known.** A candidate is a slow recall, which now writes back the pages of a file with locks.
 
-The kernel may start a writeback at any time, so the test repeats its setup, up to three times, if the writer has not exited after 10 s. Its assertions are unchanged. This change has had no second reader.
+The kernel may start a writeback at any time, so the test repeats its setup, up to three times, but only if the mount has logged that discard and `msync` has failed. A second reader asked for those two conditions.

@@ -11,3 +11,5 @@ during a transaction can still hold the lock once, for 5 s.
 **Cost.** A move of a directory to another parent walks the ancestors twice, at one round trip each. We have not measured that.
 
 **Test.** `UnavailableShardTest.AMoveBelowAnUnavailableAncestorDelaysNoOtherMove`. In the tester's script, the six unrelated moves take at most 0.1 s each.
+
+**Further cost.** A move that its transaction would refuse now waits for an unavailable ancestor first, and the probe widens the interval in which a move can meet a conflict.

@@ -28,6 +28,7 @@ A model that wrote none of these changes read them, up to commit 9f81a59d, and r
 | Upgrade and format tests | Level 2, and release 0.4.0 as a second old program | Stricter |
 | Mirror's verification test | First expects the removal of the last copy to fail | Stricter |
 | `IdleClientLearnsOfNewNodesAlsoAfterADisconnection` | Needs no journal | Stricter |
+| The simulator's causes of a loss (a later reading) | A logged discard of stores is one | **Weaker.** A discard for any reason is its own cause, although only another host's ownership needs that. |
 | Other unit tests | New signatures, and moved fixtures | As strict |
 | Test of readers beside two appenders | Accepts short appends, and `ENODATA` or `EIO` from a splice | **Weaker.** These are costs of a fix before Linux 7.3, and after this reading are accepted only there. |
 | Tests of stores at a stop | `--stop-timeout` is 200 s instead of 20 s | As strict. No rate is promised, and the mount must exit with status 0. |

@@ -84,8 +84,10 @@ def test_write_that_is_killed_before_its_request_leaves_no_bytes_in_a_mapping(
         assert mapping[:] == remote_path.read_bytes() == b"content, stored"
 
 
-def cancel_write_beside_stores(path, remote_path):
+def cancel_write_beside_stores(cluster, name):
     """Returns False if an early writeback, which awaits the owner, blocks the write."""
+    path, remote_path = (cluster.get_mount(index) / name for index in range(2))
+    log_size = len(cluster.read_log("host-0"))
     path.write_bytes(b"content, mapped")
     with (
         open_descriptor(path, os.O_RDWR) as descriptor,
@@ -101,17 +103,16 @@ def cancel_write_beside_stores(path, remote_path):
             writer.stdin.write(b"KILLED!\n")
             time.sleep(0.5)
             writer.kill()
-            try:
-                wait_until(lambda: "VmSize" not in read_status(writer.pid), timeout=10)
-            except AssertionError:
-                return False
+            wait_until(lambda: "VmSize" not in read_status(writer.pid), timeout=45)
         writer.wait()
         with pytest.raises(OSError):
             mapping.flush()
+        if "has it open for writing" in cluster.read_log("host-0")[log_size:]:
+            return False
         assert remote_path.read_bytes() == b"content, stored"
     return True
 
 
-def test_writeback_does_not_store_a_cancelled_write(mounts):
+def test_writeback_does_not_store_a_cancelled_write(cluster):
     """The kernel may start a writeback at any time, so the setup gets three attempts."""
-    assert any(cancel_write_beside_stores(*(mount / name for mount in mounts)) for name in "abc")
+    assert any(cancel_write_beside_stores(cluster, name) for name in "abc")

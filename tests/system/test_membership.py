@@ -1,12 +1,13 @@
 """Adding, removing, replacing and restarting nodes, and GC while that happens."""
 
+import json
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import run_command, wait_until
+from harness.commands import run_command, run_hivefs, wait_until
 from harness.files import KIB, MIB, generate_bytes, hash_file, overwrite_blocks, write_file
 from harness.redundancy import Redundancy
 from harness.writer import write_continuously
@@ -246,8 +247,19 @@ def start_blocked_move(start_cluster):
 
 def test_a_blocked_move_lets_its_restarted_node_reclaim_space(start_cluster):
     cluster = start_blocked_move(start_cluster)
-    cluster.kill("node-0")  # Seals the container that the damaged chunks keep.
-    cluster.start("node-0")
+    addresses = [node["address"] for node in cluster.get_status()["nodes"]]
+    config = cluster.admin_config.with_name("node-1-admin.toml")
+    config.write_text(cluster.admin_config.read_text().replace(*addresses))
+
+    def restart_and_check_handover():
+        """A replica that leaves later keeps its copies of new chunks, which is a known issue."""
+        cluster.kill("node-0")  # Seals the container that the damaged chunks keep.
+        status = json.loads(run_hivefs("status", "--json", "--config", config, check=False).stdout)
+        cluster.start("node-0")
+        available_count = status["shard_count"] - status["leaderless_shard_count"]
+        return available_count == status["nodes"][1]["replica_count"]
+
+    wait_until(restart_and_check_handover, timeout=90, interval=2)
     write_file(cluster.get_mount(0) / "garbage", generate_bytes(64 * MIB, 1))
     cluster.drain(0)
     cluster.kill("node-0")
