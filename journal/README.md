@@ -308,6 +308,7 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2163](decisions/2163-one-budget-for-the-first-disk.md) One budget for the writers of the first disk
 - [2164](decisions/2164-commits-in-parts.md) The leader proposes a costly Commit in parts
 - [2088](decisions/2088-second-reading-of-changed-tests.md) Second reading of the tests that changed for 0.4.0 and 0.4.1
+- [2093](decisions/2093-main-job-after-the-fixes.md) The main job after the fixes of 0.4.1
 
 ### Operation
 
