@@ -745,3 +745,4 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2090](bugs/2090-confirm-disk-ignored-a-later-node.md) `confirm-disk` gave up a running node that the emptied nodes did not know
 - [2091](bugs/2091-early-writeback-in-a-test.md) A test's stores were written back before its write was cancelled
 - [2092](bugs/2092-test-of-a-blocked-move-raced-its-handover.md) The test of a blocked move raced the move's handover
+- [2094](bugs/2094-hang-timeout-under-the-thread-sanitizer.md) A test's hang timeout was too short for ThreadSanitizer (no bug)

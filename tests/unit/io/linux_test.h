@@ -36,8 +36,10 @@ class LinuxTest : public testing::Test {
   template <typename Body>
   static void RunOnLinux(const LinuxEnvironmentOptions& options, Body body) {
     const auto environment = TakeValue(LinuxEnvironment::Create(options));
+    // It only detects a hang. ThreadSanitizer slows the tests that write gigabytes over tenfold.
+    static constexpr Duration kTimeout = __has_feature(thread_sanitizer) ? 600s : 60s;
     const auto run = [&]() -> Task<Status> {
-      EXPECT_TRUE(co_await AwaitFor(60s, body(*environment))) << "the test timed out";
+      EXPECT_TRUE(co_await AwaitFor(kTimeout, body(*environment))) << "the test timed out";
       co_return Status();
     };
     TakeValue(environment->Run(run()));
