@@ -8,8 +8,8 @@ FILTER ?= *
 
 PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto --dist=loadgroup
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
-# A history audit of a sanitized program keeps more than four cores busy.
-SANITIZED_TESTS := -m sanitized --cores-per-worker=6
+# A history audit of a sanitized program keeps more than four cores busy, and can take five minutes.
+SANITIZED_TESTS := -m sanitized --cores-per-worker=6 --timeout=600
 require_variable = $(if $($(1)),,$(error $(1) is not set. Example: make $@ $(1)=$(2)))
 
 .PHONY: all configure demo clean packages test-packages lint-packages
