@@ -1,29 +1,44 @@
 """Hosts that write and read small files during a replay storm, and their latencies."""
 
 import contextlib
+import os
 import random
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from local_cluster import Report
-from stamped_files import (
-    compute_percentiles,
-    create_file,
-    verify_blocks,
-    wait_until_visible,
-    write_blocks,
-)
+from stamped_files import compute_percentiles, create_file, generate_block, wait_until_visible
 
 FILE_SIZE = 32 << 10
-BYSTANDERS_PER_PROCESS = 32
+BYSTANDERS_PER_DIRECTORY = 32
 BASELINE_SECONDS = 5
+VISIBILITY_POLL_SECONDS = 0.005
 
 # The Unix time of the write, and the seconds for each of MEASURES.
 Sample = tuple[float, float, float, float]
 MEASURES = ("write_and_fsync_ms", "visibility_lag_ms", "read_ms")
+
+
+def measure_file(write_path: Path, read_path: Path, content: bytes) -> Sample:
+    """Times only system calls: `content` is generated before, and compared afterwards."""
+    descriptor = create_file(write_path)
+    unix_time, start_time = time.time(), time.monotonic()
+    os.write(descriptor, content)
+    os.fsync(descriptor)
+    os.close(descriptor)
+    fsync_time = time.monotonic()
+    lag = wait_until_visible(read_path, len(content), fsync_time, VISIBILITY_POLL_SECONDS)
+    descriptor = os.open(read_path, os.O_RDONLY)
+    actual = os.read(descriptor, len(content) + 1)
+    read_seconds = time.monotonic() - fsync_time - lag
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+    os.close(descriptor)
+    if actual != content:
+        raise ValueError(f"{read_path} differs from what was written to {write_path}")
+    return unix_time, fsync_time - start_time, lag, read_seconds
 
 
 class Bystanders:
@@ -34,49 +49,43 @@ class Bystanders:
         self.first_stream = random.getrandbits(62)
 
     def get_directory_name(self, index: int) -> str:
-        return f"bystanders-{self.first_stream}-{index // BYSTANDERS_PER_PROCESS}"
+        return f"bystanders-{self.first_stream}-{index // BYSTANDERS_PER_DIRECTORY}"
+
+    def create_directories(self) -> None:
+        for index in range(0, len(self.mounts), BYSTANDERS_PER_DIRECTORY):
+            (self.mounts[index] / self.get_directory_name(index)).mkdir()
 
     def run_host(self, index: int) -> list[Sample]:
         """Writes files on mount `index`, and reads each on the next mount."""
+        writer, reader = self.mounts[index], self.mounts[(index + 1) % len(self.mounts)]
         samples: list[Sample] = []
         while not self.stop_path.exists():
-            time.sleep(random.uniform(0, 2 * self.mean_pause_seconds))
             name = f"{self.get_directory_name(index)}/{index}-{len(samples)}"
-            block_ids = [(self.first_stream + index, len(samples))]
-            descriptor = create_file(self.mounts[index] / name)
-            unix_time, start_time = time.time(), time.monotonic()
-            write_blocks(descriptor, block_ids, FILE_SIZE)
-            fsync_time = time.monotonic()
-            path = self.mounts[(index + 1) % len(self.mounts)] / name
-            lag = wait_until_visible(path, FILE_SIZE, fsync_time)
-            verify_blocks(path, block_ids, FILE_SIZE)
-            read_seconds = time.monotonic() - fsync_time - lag
-            samples.append((unix_time, fsync_time - start_time, lag, read_seconds))
+            content = bytes(generate_block((self.first_stream + index, len(samples)), FILE_SIZE))
+            time.sleep(random.uniform(0, 2 * self.mean_pause_seconds))
+            samples.append(measure_file(writer / name, reader / name, content))
         return samples
-
-    def run_group(self, first_index: int) -> list[Sample]:
-        (self.mounts[first_index] / self.get_directory_name(first_index)).mkdir()
-        indexes = range(len(self.mounts))[first_index : first_index + BYSTANDERS_PER_PROCESS]
-        with ThreadPoolExecutor(len(indexes)) as executor:
-            return [sample for group in executor.map(self.run_host, indexes) for sample in group]
 
 
 @contextlib.contextmanager
 def run_bystanders(mounts: list[Path], mean_pause_seconds: float) -> Iterator[list[Sample]]:
-    """Yields a list that holds all samples once the block has ended."""
-    first_indexes = range(0, len(mounts), BYSTANDERS_PER_PROCESS)
+    """Yields a list that holds all samples once the block has ended.
+
+    Each bystander is a process, because threads would add their wait for the interpreter's lock.
+    """
     samples: list[Sample] = []
     with (
         tempfile.TemporaryDirectory() as directory,
-        ProcessPoolExecutor(len(first_indexes) + 1) as executor,
+        ProcessPoolExecutor(max(len(mounts), 1)) as executor,
     ):
         bystanders = Bystanders(mounts, mean_pause_seconds, Path(directory) / "stop")
-        groups = [executor.submit(bystanders.run_group, index) for index in first_indexes]
+        bystanders.create_directories()
+        hosts = [executor.submit(bystanders.run_host, index) for index in range(len(mounts))]
         try:
             yield samples
         finally:
             bystanders.stop_path.touch()
-        samples += [sample for group in groups for sample in group.result()]
+        samples += [sample for host in hosts for sample in host.result()]
 
 
 def summarize_samples(samples: Sequence[Sample]) -> Report:

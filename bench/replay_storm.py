@@ -13,6 +13,7 @@ import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -28,6 +29,13 @@ SLOW_REPLAY_SECONDS = 25
 REPLAY_TIMEOUT_SECONDS = 300
 CORES = sorted(os.sched_getaffinity(0))
 CORE_SHARES = {"node": (0.0, 0.5), "bystander": (0.5, 0.75), "storm": (0.75, 1.0)}
+
+
+def get_process_start_time(pid: int) -> float:
+    """Returns a Unix time, rounded down to the kernel's tick."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return boot_time + int(fields[19]) / os.sysconf("SC_CLK_TCK")
 
 
 class Storm:
@@ -108,24 +116,30 @@ class Storm:
         self.cut_power()
 
     def wait_for_replay(self, name: str) -> float:
-        """Returns the seconds from the registration of host `name` to its last commit."""
+        """Returns the Unix time of the last commit in the replay of host `name`."""
         deadline = time.monotonic() + REPLAY_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             log = self.cluster.get_log_path(name).read_text()
-            if match := re.search(r"replayed \d+ records in (\d+) ms", log):
-                return int(match[1]) / 1000
+            if match := re.search(r"^(\S+ \S+) info: replayed \d+ records", log, re.MULTILINE):
+                return datetime.fromisoformat(match[1]).timestamp()
             time.sleep(0.05)
         raise TimeoutError(f"{name} has not replayed after {REPLAY_TIMEOUT_SECONDS} s")
 
     def replay_journals(self, restart_seconds: int) -> list[float]:
-        """Starts the hosts evenly over `restart_seconds`, and returns each replay's seconds."""
+        """Starts the hosts evenly over `restart_seconds`.
+
+        Returns each host's seconds from the start of its process to its last commit.
+        """
         self.set_fault_injection(False)
         start_time = time.monotonic()
         group_count = min(restart_seconds + 1, len(self.names))
         for second in range(group_count):
             time.sleep(max(0.0, start_time + second - time.monotonic()))
             self.cluster.run_cluster_command("start", *self.names[second::group_count])
-        return list(map(self.wait_for_replay, self.names))
+        end_times = {name: self.wait_for_replay(name) for name in self.names}
+        targets = json.loads(self.cluster.run_cluster_command("list", "--json"))["targets"]
+        pids = {target["name"]: target.get("pid") for target in targets}
+        return [end_times[name] - get_process_start_time(pids[name]) for name in self.names]
 
     def verify_files(self, host_count: int) -> None:
         """Each host reads the file of another one of all `host_count` storm hosts."""

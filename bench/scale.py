@@ -32,6 +32,9 @@ from stamped_files import compute_percentiles
 
 HOT_CHUNK_SIZE = 4096
 MAX_CLONE_SIZE = 1 << 30
+# A file that repeats 64 KiB of random bytes is one of three kinds, depending on the chunk
+# boundaries in those bytes. 75%, 14% and 11% of all seeds give these kinds.
+PERIODIC_LIBRARY_SEEDS = {"same_chunk": 1, "cycle_of_chunks": 2, "no_boundary": 13}
 TOOLCHAIN_HEADERS = Path("/usr/include/asm-generic")
 TOOLCHAIN_SCRIPT = "import argparse, asyncio, email.parser, json, unittest; print(json.__file__)"
 
@@ -152,20 +155,27 @@ def run_hot_file(cluster: LocalCluster, arguments: argparse.Namespace) -> Report
 def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     """Directories are spread over all metadata shards, so that only the chunks are hot."""
 
-    def write_duplicates(library_size: str, segment_size: str) -> Report:
-        flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0", "--keep"]
+    def write_duplicates(library_size: str, segment_size: str, library_seed: int) -> Report:
+        flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0"]
         flags += [f"--library-size={library_size}", f"--segment-size={segment_size}"]
+        flags += [f"--seed={library_seed}", f"--library-seed={library_seed}"]
         flags.append(f"--directories={40 * arguments.nodes}")
-        flags.append("--server-pids=" + ",".join(map(str, cluster.list_pids("node"))))
+        flags += ["--keep", "--server-pids=" + ",".join(map(str, cluster.list_pids("node")))]
+        flags.append("--client-pids=" + ",".join(map(str, cluster.list_pids("host"))))
         report = run_mount_benchmark(cluster.list_mounts(), *flags)
+        # A new mount has an empty page cache, so no phase pays for evicting the previous one's.
+        cluster.run_cluster_command("stop", "host-*")
+        cluster.run_cluster_command("start", "host-*")
         return summarize_node_cpu(report.pop("cpu_seconds_by_server")) | report
 
     image_size = f"{arguments.image_mib}MiB"
-    return {
-        "spread": write_duplicates(f"{16 * arguments.image_mib}MiB", image_size),
-        "same_image": write_duplicates(image_size, image_size),
-        "same_chunk": write_duplicates("64KiB", "64KiB"),
+    report = {
+        "spread": write_duplicates(f"{16 * arguments.image_mib}MiB", image_size, 100),
+        "same_image": write_duplicates(image_size, image_size, 101),
     }
+    for name, library_seed in PERIODIC_LIBRARY_SEEDS.items():
+        report[name] = write_duplicates("64KiB", "64KiB", library_seed)
+    return report
 
 
 def repeat_chunk(file: BinaryIO, chunk: bytes, count: int) -> None:

@@ -48,12 +48,14 @@ def verify_blocks(path: Path, block_ids: Sequence[BlockId], size: int = BLOCK_SI
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def wait_until_visible(path: Path, size: int, fsync_time: float) -> float:
+def wait_until_visible(
+    path: Path, size: int, fsync_time: float, poll_seconds: float = 0.05
+) -> float:
     """Returns the seconds from `fsync_time` until `path` has `size` bytes."""
     while not path.exists() or path.stat().st_size != size:
         if time.monotonic() > fsync_time + VISIBILITY_TIMEOUT_SECONDS:
             raise TimeoutError(f"{path} is not visible after {VISIBILITY_TIMEOUT_SECONDS} s")
-        time.sleep(0.05)
+        time.sleep(poll_seconds)
     return time.monotonic() - fsync_time
 
 
