@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,21 @@ def run_command(*arguments: object, check: bool = True) -> bytes:
 
 def run_mount_benchmark(mounts: Sequence[Path], *flags: object) -> Report:
     return dict(json.loads(run_command(BUILD_DIRECTORY / "mount_benchmark", *flags, *mounts)))
+
+
+def run_paused_mount_benchmark(
+    mounts: Sequence[Path], on_committed: Callable[[], object], *flags: object
+) -> Report:
+    """Calls `on_committed` once all files are visible, and before any is verified."""
+    command = list(map(str, (BUILD_DIRECTORY / "mount_benchmark", "--pause", *flags, *mounts)))
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        if process.stdout.readline():
+            on_committed()
+        output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    return dict(json.loads(output))
 
 
 def get_cpu_seconds(pid: int) -> float:

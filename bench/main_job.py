@@ -9,17 +9,16 @@ import argparse
 import contextlib
 import json
 import os
-import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from killed_jobs import run_killed_jobs
 from local_cluster import (
-    BUILD_DIRECTORY,
     COMMAND_TIMEOUT_SECONDS,
     LocalCluster,
     Report,
+    run_paused_mount_benchmark,
     start_cluster,
 )
 
@@ -82,23 +81,22 @@ def evict_pages(directory: Path, mounts: list[Path]) -> None:
 
 
 def run_row(flags: list[str], target: Target) -> Report:
-    command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", "--pregenerate", *flags]
-    command += [f"--server-pids={pid}" for pid in target.server_pids]
-    command += [f"--client-pids={pid}" for pid in target.client_pids]
-    command += map(str, target.mounts)
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert process.stdout is not None
-        process.stdout.readline()
+    replication_seconds = 0.0
+
+    def prepare_reads() -> None:
+        nonlocal replication_seconds
         commit_time = time.monotonic()
         if target.cluster:
             wait_until_replicated(target.cluster)
         replication_seconds = time.monotonic() - commit_time
         if target.server_directory:
             evict_pages(target.server_directory, [mount.resolve() for mount in target.mounts])
-        output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
-    if process.returncode != 0:
-        raise subprocess.CalledProcessError(process.returncode, command)
-    report = dict(json.loads(output))
+
+    pid_flags = [f"--server-pids={pid}" for pid in target.server_pids]
+    pid_flags += [f"--client-pids={pid}" for pid in target.client_pids]
+    report = run_paused_mount_benchmark(
+        target.mounts, prepare_reads, "--pregenerate", *flags, *pid_flags
+    )
     if target.cluster and "logical_gb" in report:
         seconds = report["seconds"] + replication_seconds
         report["replicated_gb_per_second"] = round(report["logical_gb"] / seconds, 3)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
 from killed_jobs import run_killed_jobs
-from local_cluster import HIVEFS, LocalCluster, Report, run_command, run_mount_benchmark
+from local_cluster import HIVEFS, LocalCluster, Report, run_command, run_paused_mount_benchmark
 from pool_member import combine_reports
 from replay_storm import Storm, add_data_arguments
 from stamped_files import compute_percentiles
@@ -51,6 +51,7 @@ class Machine:
     def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace) -> None:
         self.cluster = cluster
         self.arguments = arguments
+        self.settled_time: float | None = None
         first_index = arguments.index * arguments.mounts
         self.host_indexes = range(first_index, first_index + arguments.mounts)
         self.mounts = [cluster.get_mount(index) for index in self.host_indexes]
@@ -74,14 +75,23 @@ class Machine:
         nodes = self.cluster.query_admin("status", check=False)["nodes"]
         return sum(node.get("election_count", 0) for node in nodes)
 
+    def settle_pool(self) -> None:
+        """Machine 0 runs `gc --wait` once all machines have committed, and before any reads."""
+        self.pass_barrier("committed", {})
+        if self.arguments.index == 0 and not self.arguments.no_settle:
+            self.cluster.query_admin("gc", "--wait")
+            self.settled_time = time.time()
+        self.pass_barrier("settled", {})
+
     def run_write(self) -> Report:
         start_time = int(self.pass_barrier("mounted", {})[0]) + self.arguments.setup_seconds
         flags = [f"--start-time={start_time}", f"--max-seconds={self.arguments.seconds}", "--keep"]
-        flags.append(f"--verify-time={start_time + self.arguments.seconds * 5 // 4}")
         if self.arguments.timeline_file:
             flags.append("--timelines")
         with run_killed_jobs(self.mounts if self.arguments.kill_jobs else []) as job_report:
-            own_report = run_mount_benchmark(self.mounts, *flags, *self.arguments.flags)
+            own_report = run_paused_mount_benchmark(
+                self.mounts, self.settle_pool, *flags, *self.arguments.flags
+            )
         if self.arguments.timeline_file:
             self.arguments.timeline_file.write_text(json.dumps(own_report))
             del own_report["timelines"]
@@ -95,6 +105,7 @@ class Machine:
             "files_per_second": round(file_count / (end_time - start_time)),
             "logical_gb": round(logical_gb, 2),
             "seconds": round(end_time - start_time, 2),
+            "settled_seconds": self.settled_time and round(self.settled_time - start_time, 2),
             "committed_gb_per_second": round(logical_gb / (end_time - start_time), 3),
             "machine_gb_per_second": compute_percentiles(
                 [report["committed_gb_per_second"] for report in reports]
@@ -203,6 +214,7 @@ def main() -> None:
     write.add_argument("--seconds", type=int, default=20)
     write.add_argument("--setup-seconds", type=int, default=5, help="to store the library")
     write.add_argument("--kill-jobs", action="store_true", help="as in main_job.py")
+    write.add_argument("--no-settle", action="store_true", help="no `gc --wait` before the reads")
     write.add_argument("--timeline-file", type=Path, help="output for time_breakdown.py")
     write.add_argument("flags", nargs="*", help="for mount_benchmark, after --")
     write.set_defaults(run_machine=Machine.run_write)

@@ -60,7 +60,6 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                    "Report the Unix time at which each file passed each step");
   program.add_option("--start-time", options.start_unix_seconds,
                      "Unix time of the first write, to align runs on several machines");
-  program.add_option("--verify-time", options.verify_unix_seconds, "The same for the verification");
   program.option_defaults()->always_capture_default();
   add_size("--size", options.bytes_per_stream, "Bytes that each stream writes");
   add_size("--file-size", options.file_size, "Bytes per file");

@@ -30,7 +30,6 @@ struct WorkloadOptions {
   bool uses_private_directories = false;
   bool publish_by_rename = false;
   uint64_t start_unix_seconds = 0;
-  uint64_t verify_unix_seconds = 0;
   double duration_seconds = 4;
   std::optional<double> max_write_seconds;
   uint64_t writes_per_fsync = 1;

@@ -91,7 +91,6 @@ class WriteWorkload {
     }
 
     PauseBeforeReading(options_);
-    std::this_thread::sleep_until(std::chrono::sys_seconds(options_.verify_unix_seconds * 1s));
     const Stopwatch read_stopwatch;
     HIVEFS_TRY(
         RunInParallel(streams_.size(), [this](size_t stream) { return VerifyStream(stream); }));

@@ -71,6 +71,7 @@ def test_the_scenarios_for_separate_machines_verify_their_data(tmp_path):
         run_command(HIVEFS, "cluster", "down", pool)
     assert storm["replay_seconds"]["count"] == 4
     assert write["logical_gb"] == pytest.approx(6 * 4 * 2**20 / 1e9, abs=0.01)
+    assert write["settled_seconds"] > write["seconds"]
 
 
 @pytest.mark.parametrize(
