@@ -102,18 +102,24 @@ class HiveNode final : public Node {
       HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
       HIVEFS_CO_TRY(co_await QuarantineStore(disk, directory));
     }
+    // RocksDB's recovery can take long. The main loop must answer calls meanwhile, because
+    // confirm-disk gives up the replicas of a node that does not.
     const auto open_store = [&](bool read_only) {
-      return components_.environment.OpenKeyValueStore(
-          directory + "/store", {.memory_bytes = options.memory_bytes / 4, .read_only = read_only});
+      const KeyValueOptions store_options{.memory_bytes = options.memory_bytes / 4,
+                                          .read_only = read_only};
+      return components_.environment.RunOnWorker(
+          [&environment = components_.environment, path = directory + "/store", store_options] {
+            return environment.OpenKeyValueStore(path, store_options);
+          });
     };
     // Opening the store for writing and replaying the log need space, which abandoned runs may
     // hold.
     const Result<DiskSpace> space = co_await disk.GetSpace(directory);
     if (space.ok() && space->available_bytes < GetReservedBytes(*space)) {
-      const Result<std::unique_ptr<KeyValueStore>> store = open_store(/*read_only=*/true);
+      const Result<std::unique_ptr<KeyValueStore>> store = co_await open_store(/*read_only=*/true);
       if (store.ok()) co_await RemoveAbandonedRuns(disk, **store, directory + "/index");
     }
-    components_.store = HIVEFS_CO_TRY(open_store(/*read_only=*/false));
+    components_.store = HIVEFS_CO_TRY(co_await open_store(/*read_only=*/false));
     co_return Status();
   }
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.commands import wait_until
 from harness.files import KIB, generate_bytes, write_file
-from harness.known_issues import expect_known_issue
 from test_shard_splits import list_shards
 
 DAMAGED_NODES = ("node-1", "node-2")
@@ -120,8 +119,7 @@ def test_confirmation_waits_for_a_survivor_that_opens_its_store(start_cluster):
         time.sleep(3)
         outputs = confirm_disks(cluster)
         cluster.run_cluster_command("disk-fault", "node-0")
-    with expect_known_issue("a node answers no call while it opens its store", is_race=True):
-        assert all("an answer from node-0" in output for output in outputs)
+    assert all("an answer from node-0" in output for output in outputs)
 
 
 def test_repeated_confirmation_records_no_further_loss(start_cluster):
