@@ -30,6 +30,18 @@ Task<Status> QuotaCache::CheckQuota(ProjectId project, QuotaState refusing_state
   co_return Status::FromErrno(EDQUOT, fmt::format("project {} has reached its limit", project));
 }
 
+Status QuotaCache::CheckExcess(ProjectId project, uint64_t max_excess_bytes) const {
+  const auto found = excess_bytes_.find(project);
+  if (found == excess_bytes_.end() || found->second < max_excess_bytes) return {};
+  return Status::FromErrno(
+      EDQUOT, fmt::format("this host's mappings have added {} bytes to project {} beyond its limit",
+                          found->second, project));
+}
+
+void QuotaCache::RecordGrowth(ProjectId project, uint64_t byte_count) {
+  if (GetState(project) == QuotaState::kSizeExhausted) excess_bytes_[project] += byte_count;
+}
+
 QuotaState QuotaCache::GetState(ProjectId project) const {
   const auto found = states_.find(project);
   return found == states_.end() ? QuotaState::kAvailable : found->second;
@@ -38,8 +50,12 @@ QuotaState QuotaCache::GetState(ProjectId project) const {
 Task<> QuotaCache::RefreshStates() {
   const TimePoint start_time = GetTime();
   const auto reply = co_await router_.Call(kControlShard, GetQuotaStatesRequest{digest_});
-  if (reply.ok() && std::exchange(digest_, reply->digest) != reply->digest)
+  if (reply.ok() && std::exchange(digest_, reply->digest) != reply->digest) {
     states_ = {reply->states.begin(), reply->states.end()};
+    absl::erase_if(excess_bytes_, [this](const auto& entry) {
+      return GetState(entry.first) != QuotaState::kSizeExhausted;
+    });
+  }
   // The router returns only permanent errors, which must not be repeated for each write.
   request_time_ = start_time;
   is_unreachable_ = false;

@@ -2,6 +2,7 @@
 
 #include "client/content/file_reader.h"
 #include "client/content/file_writer.h"
+#include "client/content/reserve_guard.h"
 
 namespace hivefs {
 namespace {
@@ -20,6 +21,7 @@ ContentStore::ContentStore(Environment& environment, ShardRouter& router, Record
       chunk_cache_(std::make_unique<HostChunkCache>(environment, router, cache_bytes / 4 * 3,
                                                     std::move(disk_cache))),
       extent_budget_(std::make_unique<ExtentBudget>(cache_bytes / 8 / kCachedExtentBytes)),
+      reserve_guard_(std::make_unique<ReserveGuard>(router, pipeline)),
       writers_{.max_tail_bytes = cache_bytes / 8} {}
 
 ContentStore::~ContentStore() = default;
@@ -33,7 +35,8 @@ std::unique_ptr<FileContent> ContentStore::OpenContent(const Inode& inode) {
                                         WriteChunker(environment_, view->GetInode(), chunking_),
                                         view, generation);
   };
-  return std::make_unique<FileContent>(pipeline_, view, std::move(reader), make_writer);
+  return std::make_unique<FileContent>(pipeline_, *reserve_guard_, view, std::move(reader),
+                                       make_writer);
 }
 
 std::unique_ptr<FileContent> ContentStore::OpenSnapshotContent(SnapshotId snapshot,
@@ -41,7 +44,8 @@ std::unique_ptr<FileContent> ContentStore::OpenSnapshotContent(SnapshotId snapsh
   auto view = std::make_shared<FileView>(inode, *extent_budget_);
   auto reader =
       std::make_unique<FileReader>(router_, nullptr, *chunk_cache_, readers_, *view, snapshot);
-  return std::make_unique<FileContent>(pipeline_, view, std::move(reader), nullptr);
+  return std::make_unique<FileContent>(pipeline_, *reserve_guard_, view, std::move(reader),
+                                       nullptr);
 }
 
 void ContentStore::PrefetchExtents(const std::vector<Extent>& extents) {

@@ -11,6 +11,7 @@ namespace hivefs {
 
 class DiskChunkCache;
 class HostChunkCache;
+class ReserveGuard;
 struct ExtentBudget;
 
 // The state that a host's FileContents share. It belongs to the main loop. It outlives them, and
@@ -46,6 +47,7 @@ class ContentStore {
   const ChunkingParameters chunking_;
   const std::unique_ptr<HostChunkCache> chunk_cache_;
   const std::unique_ptr<ExtentBudget> extent_budget_;
+  const std::unique_ptr<ReserveGuard> reserve_guard_;
   ReaderRegistry readers_;
   WriterRegistry writers_;
 };

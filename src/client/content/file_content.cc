@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "client/content/file_reader.h"
 #include "client/content/file_writer.h"
+#include "client/content/reserve_guard.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {
@@ -46,9 +47,11 @@ Task<Result<std::optional<PendingChunkList>>> ReferenceChunks(ShardPipeline& sha
 
 }  // namespace
 
-FileContent::FileContent(RecordPipeline& pipeline, std::shared_ptr<FileView> view,
-                         std::unique_ptr<FileReader> reader, WriterFactory make_writer)
+FileContent::FileContent(RecordPipeline& pipeline, ReserveGuard& reserve_guard,
+                         std::shared_ptr<FileView> view, std::unique_ptr<FileReader> reader,
+                         WriterFactory make_writer)
     : pipeline_(pipeline),
+      reserve_guard_(reserve_guard),
       make_writer_(std::move(make_writer)),
       view_(std::move(view)),
       reader_(std::move(reader)) {}
@@ -113,8 +116,7 @@ Task<Status> FileContent::WaitForCapacity(uint64_t byte_count, bool is_writeback
       GetShard(), view_->backlog_bytes, journal_bytes, blocks_commits, is_writeback));
   HIVEFS_CO_TRY(CheckNotAbandoned());
   if (byte_count == 0) co_return Status();
-  if (!is_writeback && pipeline_.IsPoolFull())
-    co_return Status::FromErrno(ENOSPC, "the pool is full");
+  HIVEFS_CO_TRY(co_await reserve_guard_.AdmitBytes(byte_count, is_writeback));
   // Zeros split extents, but make no Offer that could report a full pool.
   HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
   co_return CheckNotAbandoned();

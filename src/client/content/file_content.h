@@ -18,6 +18,7 @@ class FileReader;
 class FileView;
 class FileWriter;
 class RecordPipeline;
+class ReserveGuard;
 class ShardPipeline;
 
 struct CloneRange {
@@ -34,7 +35,7 @@ class FileContent {
  public:
   using WriterFactory = std::function<std::unique_ptr<FileWriter>(uint64_t generation)>;
 
-  FileContent(RecordPipeline& pipeline, std::shared_ptr<FileView> view,
+  FileContent(RecordPipeline& pipeline, ReserveGuard& reserve_guard, std::shared_ptr<FileView> view,
               std::unique_ptr<FileReader> reader, WriterFactory make_writer);
   ~FileContent();
 
@@ -67,7 +68,8 @@ class FileContent {
 
   // Applies backpressure; call it before each Write, PunchHole and SetAttributes. Fails with the
   // pipeline's failure, or with ENOSPC if `byte_count` is not 0 and the pool is full.
-  // The stores of a writeback are already accepted, so it continues until the journal is full too.
+  // The stores of a writeback are already accepted, so it continues while the journal has space
+  // and ReserveGuard admits it.
   // Concurrent calls return in order, because they may be the parts of one write call.
   Task<Status> WaitForCapacity(uint64_t byte_count, bool is_writeback = false);
   // Replaces WaitForCapacity for a change that ignores the capacity of the journal and the pool.
@@ -106,6 +108,7 @@ class FileContent {
   ShardPipeline& GetShard() const;
 
   RecordPipeline& pipeline_;
+  ReserveGuard& reserve_guard_;
   const WriterFactory make_writer_;
   bool is_abandoned_ = false;
   Semaphore admission_mutex_{1};

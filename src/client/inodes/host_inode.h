@@ -40,7 +40,7 @@ struct OpenFile {
   bool is_stale = false;  // The host has lost the ownership or the locks that it relied on.
   bool has_had_lock_conflict = false;
   // It has O_RDWR, and its project was below the size limit at the open. No store to a mapping can
-  // be refused, so the quota does not apply to the file's writebacks while this handle exists.
+  // be refused, so the file's writebacks may exceed the quota while this handle exists.
   bool exempts_writebacks = false;
   // Until then it yields to no appender, so that the position after its first write is exact.
   TimePoint first_append_deadline;

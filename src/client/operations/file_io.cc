@@ -21,10 +21,22 @@ bool IsSynchronous(const HostContext& host, const OpenFile& file) {
 }
 
 // The kernel sends a writeback through any handle of the file, whichever mapping has the stores.
-bool IsExemptFromQuota(const OpenFile& file, const WriteFlags& flags) {
-  return flags.ignores_capacity ||
-         (flags.is_writeback &&
-          std::ranges::any_of(file.inode->handles, &OpenFile::exempts_writebacks));
+bool MayExceedQuota(const OpenFile& file, const WriteFlags& flags) {
+  return flags.is_writeback &&
+         std::ranges::any_of(file.inode->handles, &OpenFile::exempts_writebacks);
+}
+
+// The kernel sends many writebacks at once, so their excess is checked when each is applied. Its
+// bound is the journal's size, by which the writes of a disconnected host can exceed a quota too.
+Status ApplyWriteback(HostContext& host, HostInode& inode, uint64_t offset, Buffer data,
+                      Timestamp time) {
+  const ProjectId project = inode.state.GetProject();
+  HIVEFS_TRY(host.quotas.CheckExcess(project, host.pipeline->journal().GetCapacityBytes()));
+  const uint64_t old_bytes = inode.content->GetMappedBytes();
+  inode.content->Write(offset, std::move(data), time);
+  host.quotas.RecordGrowth(project,
+                           std::max(inode.content->GetMappedBytes(), old_bytes) - old_bytes);
+  return {};
 }
 
 // `operation` cannot fail.
@@ -73,8 +85,11 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
   if (const ProjectId project = file->inode->state.GetProject();
-      project && !IsExemptFromQuota(*file, flags))
-    HIVEFS_CO_TRY(co_await host_.quotas.CheckWrite(project));
+      project && !flags.ignores_capacity) {
+    const bool may_exceed_quota = MayExceedQuota(*file, flags);
+    const Status status = co_await host_.quotas.CheckWrite(project);
+    if (!may_exceed_quota) HIVEFS_CO_TRY(status);
+  }
   const auto byte_count = flags.ignores_capacity ? std::nullopt : std::optional(length);
   HIVEFS_CO_TRY(co_await PrepareChange(file, byte_count, flags.interrupt, flags.prepare,
                                        flags.queue_time, flags.is_writeback));
@@ -99,7 +114,7 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   HIVEFS_CO_TRY(BeginCommit(flags.interrupt));
   const Timestamp now = host_.GetWallTime();
   if (flags.is_writeback) {
-    inode.content->Write(offset, std::move(data), now);
+    HIVEFS_CO_TRY(ApplyWriteback(host_, inode, offset, std::move(data), now));
   } else {
     inode.content->WriteForCall(offset, std::move(data), now, std::move(append_call));
   }

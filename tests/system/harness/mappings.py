@@ -4,7 +4,7 @@ import ctypes
 import mmap
 import os
 
-LIBC = ctypes.CDLL(None)
+LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
 
 
