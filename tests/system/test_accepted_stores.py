@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +13,7 @@ from harness.files import MIB, generate_bytes, write_file
 from harness.limits import fill_until_refused
 from harness.mappings import LIBC, map_descriptor, store_and_unmap
 from harness.offline_writes import write_durably
-from harness.posix import open_descriptor
+from harness.posix import expect_errno, open_descriptor
 
 pytestmark = pytest.mark.kernel
 
@@ -97,6 +98,20 @@ def is_write_refused(descriptor):
     return False
 
 
+def fill_pool_with_live_data(cluster):
+    """Unlike after fill_until_refused, no GC or compaction can let writers continue."""
+    for index in itertools.count():
+        with open(cluster.get_mount(0) / f"filler-{index}", "wb", buffering=0) as file:
+            with expect_errno(errno.ENOSPC):
+                while True:
+                    cluster.drain(0)
+                    file.write(os.urandom(MIB))
+        cluster.drain(0)
+        cluster.collect_garbage()
+        if cluster.get_status()["nodes"][0]["available_bytes"] == 0:
+            return
+
+
 def store_and_sync(address, content):
     """Returns the errno of msync, or 0."""
     ctypes.memmove(address, content, len(content))
@@ -116,9 +131,9 @@ def test_stores_leave_the_reserve_to_confirmed_writes(start_cluster, job_count):
     }
     with open_descriptor(cluster.get_mount(1) / "result", os.O_WRONLY | os.O_CREAT) as descriptor:
         cluster.drain(1)
-        cluster.partition("host-1")
+        fill_pool_with_live_data(cluster)
+        cluster.partition("host-1")  # It has not learned that the pool is full.
         write_durably(descriptor, generate_bytes(2 * MIB, seed=1))
-        fill_until_refused(cluster, cluster.get_mount(0), errno.ENOSPC)
         for host in job_hosts[1:]:
             with open_descriptor(cluster.get_mount(host) / f"mapped-{host}", os.O_WRONLY) as probe:
                 wait_until(lambda: is_write_refused(probe))
