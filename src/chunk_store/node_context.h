@@ -70,7 +70,7 @@ class ChunkNodeContext {
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};
-  NodeReadCache cache{options.memory_bytes / 4};
+  NodeReadCache cache{options.memory_bytes / 6};
   SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};
   MemberDelays member_delays;

@@ -17,6 +17,28 @@ namespace {
 // Long enough for one election in the control group.
 constexpr Duration kStopAnnouncementTimeout = 2s;
 
+// The division of NodeOptions::memory_bytes, in 64ths.
+constexpr uint64_t kMemoryPartCount = 64;
+constexpr uint64_t kHostRequestParts = 12;
+// The followers of a shard together receive twice the bytes that its leader admits.
+constexpr uint64_t kAttachmentParts = 16;
+constexpr uint64_t kStoreParts = 10;
+constexpr uint64_t kIndexParts = 10;
+constexpr uint64_t kLogEntryParts = 6;
+constexpr uint64_t kRetainedEntryParts = 4;  // They count among kLogEntryParts.
+constexpr uint64_t kWriteBufferParts = 2;
+// The credits of uploads and reads are half of this, and they count among kHostRequestParts.
+constexpr uint64_t kChunkStoreParts = 24;
+// The read cache, the credits of repairs and the audit take at most a third.
+static_assert(kHostRequestParts + kAttachmentParts + kStoreParts + kIndexParts + kLogEntryParts +
+                  kWriteBufferParts + (kChunkStoreParts / 3) <=
+              kMemoryPartCount);
+static_assert(kChunkStoreParts / 2 <= kHostRequestParts);
+
+uint64_t GetMemoryBudget(const NodeOptions& node, uint64_t part_count) {
+  return node.memory_bytes / kMemoryPartCount * part_count;
+}
+
 ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node,
                                           const DataDirectories& directories) {
   ChunkStoreOptions options{
@@ -24,8 +46,8 @@ ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node,
       .directory_errors = directories.errors(),
       .index_directory = node.data_directories.front() + "/index",
       .spill_directory = node.GetSpillDirectory(),
-      .index_memory_bytes = node.index_memory_bytes.value_or(node.memory_bytes / 16 * 3),
-      .memory_bytes = node.memory_bytes / 8 * 3,
+      .index_memory_bytes = node.index_memory_bytes.value_or(GetMemoryBudget(node, kIndexParts)),
+      .memory_bytes = GetMemoryBudget(node, kChunkStoreParts),
       .capacity_bytes = node.capacity_bytes};
   for (const std::string& directory : directories.paths()) {
     options.directories.push_back(directory + "/containers");
@@ -83,7 +105,8 @@ class HiveNode final : public Node {
   Status StartNetwork(const std::optional<ShardMap>& saved_map) {
     const NodeOptions& options = components_.options;
     components_.endpoint = RpcEndpoint::Create(
-        components_.environment, std::max(options.memory_bytes / 4, kMaxRpcPayloadSize));
+        components_.environment,
+        std::max(GetMemoryBudget(options, kHostRequestParts), kMaxRpcPayloadSize));
     components_.endpoint->SetPermanentRevocationTimes(components_.revocations.revocation_times());
     components_.router =
         ShardRouter::Create(*components_.endpoint, options.seed_map, /*keeps_splits=*/true);
@@ -105,7 +128,7 @@ class HiveNode final : public Node {
     // RocksDB's recovery can take long. The main loop must answer calls meanwhile, because
     // confirm-disk gives up the replicas of a node that does not.
     const auto open_store = [&](bool read_only) {
-      const KeyValueOptions store_options{.memory_bytes = options.memory_bytes / 4,
+      const KeyValueOptions store_options{.memory_bytes = GetMemoryBudget(options, kStoreParts),
                                           .read_only = read_only};
       return components_.environment.RunOnWorker(
           [&environment = components_.environment, path = directory + "/store", store_options] {
@@ -149,10 +172,10 @@ class HiveNode final : public Node {
         .has_restored_disk = components_.restore_detector.is_restored(),
         .last_node_id = components_.restore_detector.last_node_id(),
         .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
-        .retained_entry_bytes = options.memory_bytes / 16,
-        .catch_up_entry_bytes = options.memory_bytes / 2,
-        .received_attachment_bytes = options.memory_bytes / 4,
-        .write_buffer_bytes = options.memory_bytes / 16};
+        .retained_entry_bytes = GetMemoryBudget(options, kRetainedEntryParts),
+        .catch_up_entry_bytes = GetMemoryBudget(options, kLogEntryParts),
+        .received_attachment_bytes = GetMemoryBudget(options, kAttachmentParts),
+        .write_buffer_bytes = GetMemoryBudget(options, kWriteBufferParts)};
     components_.raft = HIVEFS_CO_TRY(co_await RaftHost::Open(environment, *components_.store,
                                                              *components_.router, raft_options));
     co_return Status();

@@ -262,7 +262,8 @@ void RaftCore::AdvanceCommitIndex(uint64_t index) {
 uint64_t RaftCore::GetReplicatedIndex(bool responsive_only) const {
   uint64_t index = IsLeader() || responsive_only ? log_.GetLastIndex() : leader_replicated_index_;
   for (const auto& [node, progress] : followers_) {
-    if (!responsive_only || IsResponsive(node, progress)) {
+    if (!responsive_only ||
+        (IsResponsive(node, progress) && progress.mode != ReplicationMode::kSnapshot)) {
       index = std::min(index, progress.match_index);
     }
   }

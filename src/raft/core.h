@@ -65,6 +65,8 @@ class RaftCoreContext {
   virtual bool HasRestoredDisk() = 0;
   // True while the driver repeats a failed StateMachine::PersistAttachment.
   virtual bool HasFailedAttachment() { return false; }
+  // The memory of the committed entries that may be in flight to a follower that catches up.
+  virtual uint64_t GetCatchUpWindowBytes() { return 4 * kMiB; }
 };
 
 // The actions that a core asks of its driver. They may all start at once.
@@ -128,8 +130,12 @@ class RaftCore {
   // On the leader: whether it forms a quorum together with `followers`.
   bool HasQuorumWith(const std::vector<NodeId>& followers) const;
 
-  // Sends committed entries, which the log may have dropped, to a follower that has installed its
-  // snapshot. It precedes CompleteSnapshotTransfer.
+  // Stops sending from the log to the responsive followers that lack over `max_bytes` of its
+  // entries up to `last_index`, and returns their match indexes. CompleteSnapshotTransfer resumes
+  // each.
+  std::map<NodeId, uint64_t> SuspendLaggingFollowers(uint64_t last_index, uint64_t max_bytes);
+  // Sends committed entries, which the log may have dropped, to a follower that is suspended or has
+  // installed its snapshot. It precedes CompleteSnapshotTransfer.
   void SendCommittedEntries(NodeId target, RaftPosition previous, std::vector<RaftEntry> entries);
   // `installed_index` is 0 after a failure.
   void CompleteSnapshotTransfer(NodeId target, uint64_t installed_index);
@@ -161,7 +167,8 @@ class RaftCore {
   std::vector<NodeId> ListSilentSuccessors() const;
   bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
 
-  // The index that all members, or on the leader optionally only the responsive ones, have reached.
+  // The index that all members have reached. With `responsive_only`, a leader counts only the
+  // responsive ones to which it sends from its log.
   uint64_t GetReplicatedIndex(bool responsive_only) const;
   // See Replica::FindLaggingFollower.
   NodeId FindLaggingFollower() const;
@@ -336,6 +343,8 @@ class RaftCore {
   bool CanCommitWithoutOmitted() const;
   void ReportPendingAttachment(NodeId node, const Progress& progress);
   void SendProbe(NodeId node, Progress& progress);
+  // The last index that fits RaftCoreContext::GetCatchUpWindowBytes.
+  uint64_t GetCatchUpLimit(const Progress& progress) const;
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
   // Requests the attachment and returns false if the entry cannot be sent yet.
   bool PrepareEntry(uint64_t index);

@@ -85,7 +85,7 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
     return;
   }
   if (progress.next_index > log_.GetLastIndex()) return;
-  const uint64_t last_index = GetSendLimit(node, progress);
+  const uint64_t last_index = std::min(GetSendLimit(node, progress), GetCatchUpLimit(progress));
   while (progress.in_flight_bytes < kWindowBytes &&
          progress.in_flight.size() < kWindowRequestCount) {
     std::vector<RaftEntry> entries;
@@ -264,6 +264,36 @@ void RaftCore::ReleaseAttachments(uint64_t last_index) {
   for (uint64_t index = commit_index_ + 1; index <= last_index; ++index) {
     log_.GetEntry(index).attachment = BufferList();
   }
+}
+
+// A follower keeps what it receives in memory until it has applied it, and its node may catch up in
+// hundreds of groups at once. A follower that is sent uncommitted entries is not limited, because
+// it would then miss their attachments.
+uint64_t RaftCore::GetCatchUpLimit(const Progress& progress) const {
+  if (progress.next_index > commit_index_) return log_.GetLastIndex();
+  const uint64_t acknowledged_index = progress.in_flight.empty()
+                                          ? progress.next_index - 1
+                                          : std::max(progress.match_index, log_.base().index);
+  const uint64_t index =
+      log_.FindIndexAfterBytes(acknowledged_index, context_.GetCatchUpWindowBytes());
+  return index < commit_index_ ? index : log_.GetLastIndex();
+}
+
+std::map<NodeId, uint64_t> RaftCore::SuspendLaggingFollowers(uint64_t last_index,
+                                                             uint64_t max_bytes) {
+  std::map<NodeId, uint64_t> match_indexes;
+  for (auto& [node, progress] : followers_) {
+    const uint64_t index = progress.match_index;
+    if (progress.mode == ReplicationMode::kSnapshot || !IsResponsive(node, progress) ||
+        index == 0 || index < log_.base().index || index >= last_index ||
+        log_.GetBytesBetween(index, last_index) <= max_bytes) {
+      continue;
+    }
+    StartProbing(progress, index + 1);
+    progress.mode = ReplicationMode::kSnapshot;
+    match_indexes[node] = index;
+  }
+  return match_indexes;
 }
 
 void RaftCore::SendCommittedEntries(NodeId target, RaftPosition previous,

@@ -33,8 +33,14 @@ RaftPosition RaftEntryLog::FindLastAtMost(RaftPosition limit) const {
   return GetPosition(std::min(limit.index, base_.index + count));
 }
 
+uint64_t RaftEntryLog::FindIndexAfterBytes(uint64_t previous_index, uint64_t byte_count) const {
+  const auto end =
+      std::ranges::lower_bound(end_offsets_, GetEndOffset(previous_index) + byte_count);
+  return std::min<uint64_t>(base_.index + 1 + (end - end_offsets_.begin()), GetLastIndex());
+}
+
 void RaftEntryLog::Append(RaftEntry entry) {
-  memory_bytes_ += GetMemoryBytes(entry);
+  end_offsets_.push_back(GetEndOffset(GetLastIndex()) + GetMemoryBytes(entry));
   entries_.push_back(std::move(entry));
 }
 
@@ -42,14 +48,15 @@ void RaftEntryLog::RemoveSuffix(uint64_t first_index) {
   HIVEFS_CHECK(first_index > base_.index && first_index <= GetLastIndex() + 1,
                "first_index {} is outside ({}, {} + 1]", first_index, base_.index, GetLastIndex());
   while (GetLastIndex() >= first_index) {
-    memory_bytes_ -= GetMemoryBytes(entries_.back());
+    end_offsets_.pop_back();
     entries_.pop_back();
   }
 }
 
 void RaftEntryLog::RemoveFirst() {
   base_ = GetPosition(base_.index + 1);
-  memory_bytes_ -= GetMemoryBytes(entries_.front());
+  base_end_offset_ = end_offsets_.front();
+  end_offsets_.pop_front();
   entries_.pop_front();
 }
 

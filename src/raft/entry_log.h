@@ -16,7 +16,13 @@ class RaftEntryLog {
 
   RaftPosition base() const { return base_; }
   // The memory of all entries, without attachments.
-  uint64_t memory_bytes() const { return memory_bytes_; }
+  uint64_t memory_bytes() const { return GetBytesBetween(base_.index, GetLastIndex()); }
+  // The memory of the entries in (previous_index, last_index]. Both are in [base, last].
+  uint64_t GetBytesBetween(uint64_t previous_index, uint64_t last_index) const {
+    return GetEndOffset(last_index) - GetEndOffset(previous_index);
+  }
+  // The index with which the entries after `previous_index` reach `byte_count`, or the last index.
+  uint64_t FindIndexAfterBytes(uint64_t previous_index, uint64_t byte_count) const;
 
   uint64_t GetLastIndex() const { return base_.index + entries_.size(); }
   RaftPosition GetLastPosition() const { return GetPosition(GetLastIndex()); }
@@ -37,10 +43,15 @@ class RaftEntryLog {
 
  private:
   size_t GetOffset(uint64_t index) const;
+  uint64_t GetEndOffset(uint64_t index) const {
+    return index == base_.index ? base_end_offset_ : end_offsets_[GetOffset(index)];
+  }
 
   RaftPosition base_;
   std::deque<RaftEntry> entries_;
-  uint64_t memory_bytes_ = 0;
+  // For the base and for each entry, the memory of all entries up to it, removed ones included.
+  uint64_t base_end_offset_ = 0;
+  std::deque<uint64_t> end_offsets_;
 };
 
 }  // namespace hivefs

@@ -16,6 +16,10 @@ constexpr uint64_t kApplyBytesPerStep = 128 * kKiB;
 constexpr Duration kApplyTimePerStep = 20ms;  // A short command, such as a sweep, may cost much.
 // Limits how long a write on the loop, which an iterator needs, can take.
 constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
+// A follower that catches up has one window of entries in flight, and two that wait to be applied.
+constexpr uint64_t kMaxBacklogWindowCount = 4;
+constexpr uint64_t kMinCatchUpWindowBytes = 64 * kKiB;
+constexpr uint64_t kMaxCatchUpWindowBytes = 4 * kMiB;  // Each checkpoint copies unapplied entries.
 constexpr Duration kCatchUpPollInterval = 100ms;
 constexpr uint64_t kSpillBatchBytes = 1 * kMiB;
 constexpr Duration kSpillPollInterval = 5ms;
@@ -199,12 +203,38 @@ void RaftGroup::ServeMessages() {
       }));
 }
 
-void RaftGroup::ReceiveMessage(RaftMessage message) {
-  // The leader sends the entries again, and without attachments once they have committed.
+uint64_t RaftGroup::GetCatchUpWindowBytes() {
+  return std::clamp(services_.options.catch_up_entry_bytes /
+                        (kMaxBacklogWindowCount * services_.counters.group_count),
+                    kMinCatchUpWindowBytes, kMaxCatchUpWindowBytes);
+}
+
+// Uncommitted entries do not count, because their commit can need a later entry.
+bool RaftGroup::HasMemoryFor(const RaftMessage& message) {
+  const auto* request = std::get_if<RaftAppendRequest>(&message.body);
+  if (request == nullptr || request->entries.empty()) return true;
   if (HasAttachment(message) && services_.counters.unpersisted_attachment_bytes >
                                     services_.options.received_attachment_bytes) {
-    return;
+    return false;
   }
+  return !IsEntryMemoryFull() ||
+         core_.log().GetBytesBetween(GetAppliedIndex(), core_.commit_index()) <=
+             kMaxBacklogWindowCount * GetCatchUpWindowBytes();
+}
+
+// A paused follower acknowledges nothing, so its leader sends no faster than it applies. The
+// entries that count need no further write to be applied, so the pause ends.
+bool RaftGroup::MustPauseWriter() {
+  if (state_machine_->IsBacklogged()) return true;
+  if (core_.IsLeader() || has_undecodable_entry_) return false;
+  const uint64_t last_index = std::min(core_.commit_index(), core_.durable_index());
+  return last_index > GetAppliedIndex() &&
+         core_.log().GetBytesBetween(GetAppliedIndex(), last_index) > GetCatchUpWindowBytes();
+}
+
+void RaftGroup::ReceiveMessage(RaftMessage message) {
+  // The leader sends the entries again, and without attachments once they have committed.
+  if (!HasMemoryFor(message)) return;
   const NodeId sender = message.header.sender;
   const bool had_forked = core_.has_forked();
   GetMutableCore().ReceiveMessage(std::move(message));
@@ -275,7 +305,7 @@ void RaftGroup::RunStep() {
     leader_tasks_.Spawn(LoadAttachment(position));
   }
   ApplyCommittedEntries();
-  writer_.SetPaused(state_machine_->IsBacklogged());
+  writer_.SetPaused(MustPauseWriter());
   if (!is_leading_ && led_term_ != 0 && stores_.applied().position.term == led_term_) {
     spdlog::info("node {} leads shard {} in term {}", services_.options.node, shard_, led_term_);
     ++services_.counters.election_count;
@@ -393,28 +423,37 @@ void RaftGroup::CompleteReadBarriers() {
 // Applied entries stay for lagging followers. Once the node's budget is used, a group keeps only an
 // equal share of it for the unresponsive ones.
 void RaftGroup::TrimLog() {
-  const uint64_t applied_index = GetAppliedIndex();
   RaftCounters& counters = services_.counters;
-  const uint64_t budget_bytes = services_.options.retained_entry_bytes;
-  core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/false)), 0);
-  if (counters.entry_bytes > budget_bytes) {
-    uint64_t last_index = applied_index;
-    const uint64_t catch_up_bytes = services_.options.catch_up_entry_bytes;
-    for (auto& [index, spill] : catch_ups_) {
-      if (spill && counters.entry_bytes > catch_up_bytes / 2 &&
-          spill->AppendEntries(core_.log(), index, applied_index)) {
-        index = applied_index;
-      }
-      if (counters.entry_bytes <= catch_up_bytes) last_index = std::min(last_index, index);
-    }
-    core_.TrimLog(std::min(last_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
-                  budget_bytes / counters.group_count);
-    core_.TrimLog(last_index, services_.options.max_group_entry_bytes);
-  }
+  core_.TrimLog(std::min(GetAppliedIndex(), core_.GetReplicatedIndex(/*responsive_only=*/false)),
+                0);
+  if (counters.entry_bytes > services_.options.retained_entry_bytes) TrimLogBeyondBudget();
   writer_.TrimState();
   const uint64_t entry_bytes = core_.log().memory_bytes();
   if (entry_bytes == counted_entry_bytes_) return;
   counters.entry_bytes += entry_bytes - std::exchange(counted_entry_bytes_, entry_bytes);
+}
+
+// The entries that a responsive follower needs move to a spill file, because a snapshot would slow
+// that follower further.
+void RaftGroup::TrimLogBeyondBudget() {
+  const RaftHostOptions& options = services_.options;
+  const uint64_t group_count = services_.counters.group_count;
+  const uint64_t applied_index = GetAppliedIndex();
+  const bool is_full = IsEntryMemoryFull();
+  const uint64_t max_applied_bytes =
+      std::min(options.max_group_entry_bytes,
+               is_full ? options.catch_up_entry_bytes / group_count : UINT64_MAX);
+  for (const auto& [node, index] : core_.SuspendLaggingFollowers(applied_index, max_applied_bytes))
+    leader_tasks_.Spawn(CatchUpFromSpill(node, index));
+  uint64_t last_index = applied_index;
+  for (auto& [index, spill, has_snapshot] : catch_ups_) {
+    if (spill && spill->AppendEntries(core_.log(), index, applied_index)) index = applied_index;
+    if (!is_full) last_index = std::min(last_index, index);
+  }
+  core_.TrimLog(std::min(last_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
+                options.retained_entry_bytes / group_count);
+  core_.TrimLog(last_index,
+                max_applied_bytes + core_.log().GetBytesBetween(applied_index, GetLastIndex()));
 }
 
 void RaftGroup::AnnounceLinks() {
@@ -458,11 +497,8 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
   const auto catch_up = catch_ups_.emplace(catch_ups_.end());
   const absl::Cleanup release_entries = [&] { catch_ups_.erase(catch_up); };
   std::optional slot = co_await services_.snapshot_slots.Acquire();
-  catch_up->index = GetAppliedIndex();
-  RaftEntrySpill& spill =
-      catch_up->spill.emplace(services_.environment.GetDisk(), services_.options.spill_directory,
-                              services_.options.temporary_space,
-                              std::min(kSpillBatchBytes, services_.options.catch_up_entry_bytes));
+  catch_up->has_snapshot = true;
+  StartSpill(*catch_up, GetAppliedIndex());
   const Result<uint64_t> index = co_await SendRaftSnapshot(services_, shard_, *state_machine_,
                                                            *comparer_, target, core_.term());
   slot.reset();
@@ -474,31 +510,50 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
     std::ignore = co_await comparer_->CompareReplicas();
     if (comparer_->has_diverged()) co_await SleepFor(kDivergedSnapshotRetryInterval);
   }
-  uint64_t matched_index = 0;
-  if (index.ok()) matched_index = co_await SendSpilledEntries(target, *index, spill);
-  catch_up->spill.reset();
-  catch_up->index = matched_index;
-  GetMutableCore().CompleteSnapshotTransfer(target, matched_index);
-  if (index.ok()) co_await WaitForCatchUp(target, catch_up->index);
+  if (index.ok()) co_return co_await FinishCatchUp(target, *index, *catch_up);
+  GetMutableCore().CompleteSnapshotTransfer(target, 0);
+}
+
+Task<> RaftGroup::CatchUpFromSpill(NodeId target, uint64_t matched_index) {
+  const auto catch_up = catch_ups_.emplace(catch_ups_.end());
+  const absl::Cleanup release_entries = [&] { catch_ups_.erase(catch_up); };
+  StartSpill(*catch_up, matched_index);
+  co_await YieldToLoop();  // The caller fills the spill.
+  co_await FinishCatchUp(target, matched_index, *catch_up);
+}
+
+void RaftGroup::StartSpill(CatchUp& catch_up, uint64_t previous_index) {
+  const RaftHostOptions& options = services_.options;
+  catch_up.index = previous_index;
+  catch_up.spill.emplace(
+      services_.environment.GetDisk(), options.spill_directory, options.temporary_space,
+      std::min({kSpillBatchBytes, options.catch_up_entry_bytes, GetCatchUpWindowBytes()}));
+}
+
+Task<> RaftGroup::FinishCatchUp(NodeId target, uint64_t matched_index, CatchUp& catch_up) {
+  catch_up.index = co_await SendSpilledEntries(target, matched_index, catch_up);
+  catch_up.spill.reset();
+  GetMutableCore().CompleteSnapshotTransfer(target, catch_up.index);
+  co_await WaitForCatchUp(target, catch_up.index);
 }
 
 // Returns the last index that `target` has. If the log has dropped the next, another snapshot
 // follows.
 Task<uint64_t> RaftGroup::SendSpilledEntries(NodeId target, uint64_t matched_index,
-                                             RaftEntrySpill& spill) {
+                                             CatchUp& catch_up) {
   while (matched_index < core_.log().base().index) {
-    Result<RaftEntryBatch> batch = co_await spill.TakeBatch();
+    Result<RaftEntryBatch> batch = co_await catch_up.spill->TakeBatch();
     if (!batch.ok()) break;
     const uint64_t last_index = batch->previous.index + batch->entries.size();
     if (last_index <= matched_index) continue;
-    if (!co_await SendEntryBatch(target, *std::move(batch))) break;
+    if (!co_await SendEntryBatch(target, *std::move(batch), catch_up.has_snapshot)) break;
     matched_index = last_index;
   }
   co_return matched_index;
 }
 
 // Returns whether `target` has acknowledged the entries.
-Task<bool> RaftGroup::SendEntryBatch(NodeId target, RaftEntryBatch batch) {
+Task<bool> RaftGroup::SendEntryBatch(NodeId target, RaftEntryBatch batch, bool tolerates_silence) {
   const uint64_t last_index = batch.previous.index + batch.entries.size();
   for (int attempt = 0; attempt < kMaxSpillAttemptCount; ++attempt) {
     GetMutableCore().SendCommittedEntries(target, batch.previous, batch.entries);
@@ -508,6 +563,7 @@ Task<bool> RaftGroup::SendEntryBatch(NodeId target, RaftEntryBatch batch) {
       const auto progress = std::ranges::find(status.followers, target, &RaftFollowerStatus::node);
       if (progress == status.followers.end()) co_return false;
       if (status.commit_index - progress->lag_entries >= last_index) co_return true;
+      if (!progress->is_responsive && !tolerates_silence) co_return false;
     }
   }
   co_return false;
@@ -515,7 +571,8 @@ Task<bool> RaftGroup::SendEntryBatch(NodeId target, RaftEntryBatch batch) {
 
 // Advances `matched_index` until the usual limits of TrimLog suffice, or the follower has failed.
 Task<> RaftGroup::WaitForCatchUp(NodeId follower, uint64_t& matched_index) {
-  while (core_.log().memory_bytes() > services_.options.max_group_entry_bytes / 2) {
+  while (core_.log().GetBytesBetween(std::max(matched_index, core_.log().base().index),
+                                     GetLastIndex()) > GetCatchUpWindowBytes()) {
     co_await SleepFor(kCatchUpPollInterval);
     const RaftReplicaStatus status = core_.GetStatus();
     const auto progress = std::ranges::find(status.followers, follower, &RaftFollowerStatus::node);

@@ -68,10 +68,11 @@ class RaftGroup final : public Replica, private RaftCoreContext {
     Promise<Status> result;
   };
 
-  // A follower that receives a snapshot, or catches up from one.
+  // A follower that receives a snapshot or spilled entries, or catches up after them.
   struct CatchUp {
     uint64_t index = UINT64_MAX;          // It needs the later entries from the log in memory.
     std::optional<RaftEntrySpill> spill;  // Has earlier ones, until the log suffices.
+    bool has_snapshot = false;            // A snapshot is costly, so its spill outlasts a silence.
   };
 
   TimePoint GetTime() override { return loop_.GetTime(); }
@@ -93,10 +94,16 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   RaftPlacement GetPlacement() override;
   bool HasRestoredDisk() override { return services_.options.has_restored_disk; }
   bool HasFailedAttachment() override { return writer_.HasFailedAttachment(); }
+  uint64_t GetCatchUpWindowBytes() override;
 
   template <typename Request>
   void ServeMessages();
   void ReceiveMessage(RaftMessage message);
+  bool HasMemoryFor(const RaftMessage& message);
+  bool MustPauseWriter();
+  bool IsEntryMemoryFull() const {
+    return services_.counters.entry_bytes > services_.options.catch_up_entry_bytes;
+  }
   Task<Status> ReceiveSnapshotPage(RaftSnapshotPageRequest page);
   Status AcceptSnapshotLeader(const RaftSnapshotPageRequest& page);
   void InstallSnapshot(const RaftAppliedState& state);
@@ -113,12 +120,16 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   bool IsStalled() const { return has_undecodable_entry_ || state_machine_->IsBacklogged(); }
   void CompleteReadBarriers();
   void TrimLog();
+  void TrimLogBeyondBudget();
   void AnnounceLinks();
   void ScheduleTick();
   Task<> OfferLeadershipBeforeSnapshot(NodeId target);
   Task<> SendSnapshot(NodeId target);
-  Task<uint64_t> SendSpilledEntries(NodeId target, uint64_t matched_index, RaftEntrySpill& spill);
-  Task<bool> SendEntryBatch(NodeId target, RaftEntryBatch batch);
+  Task<> CatchUpFromSpill(NodeId target, uint64_t matched_index);
+  void StartSpill(CatchUp& catch_up, uint64_t previous_index);
+  Task<> FinishCatchUp(NodeId target, uint64_t matched_index, CatchUp& catch_up);
+  Task<uint64_t> SendSpilledEntries(NodeId target, uint64_t matched_index, CatchUp& catch_up);
+  Task<bool> SendEntryBatch(NodeId target, RaftEntryBatch batch, bool tolerates_silence);
   Task<> WaitForCatchUp(NodeId follower, uint64_t& matched_index);
   Task<> LoadAttachment(RaftPosition position);
   Status MakeNotLeaderError() const;

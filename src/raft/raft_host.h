@@ -37,12 +37,11 @@ struct RaftHostOptions {
   // Memory, over all groups, for applied entries that a lagging follower needs. A follower that is
   // further behind receives a snapshot.
   uint64_t retained_entry_bytes = 64 * kMiB;
-  // Even a responsive follower receives a snapshot once it needs more entries of one group than
-  // this.
+  // Beyond `retained_entry_bytes`, a responsive follower that needs more entries of one group than
+  // this receives them through a file in `spill_directory`, as after a snapshot.
   uint64_t max_group_entry_bytes = 128 * kMiB;
-  // Replaces both limits, for the sum over all groups, while a follower needs the entries that
-  // follow its snapshot. Without them it would need another snapshot, which would take as long.
-  // From half of this size on, they are moved to `spill_directory`.
+  // Memory for all entries of all groups. Beyond it, a leader keeps an equal share of it in applied
+  // entries, and a follower with a backlog of committed entries refuses further ones.
   uint64_t catch_up_entry_bytes = 512 * kMiB;
   // Memory, over all groups, for received attachments that are not yet durable.
   uint64_t received_attachment_bytes = 256 * kMiB;

@@ -58,8 +58,7 @@ def test_a_returning_node_keeps_its_memory_limit(start_cluster):
     write_chunks("missed")
     cluster.start("node-2")
     peak = measure_peak_heap(cluster, "node-2", lambda: write_chunks("later"))
-    with expect_known_issue("a follower's backlog has no memory limit", is_race=True):
-        assert peak < 1.5 * 256 + 20  # The index's filters take 2.5 bytes for each chunk.
+    assert peak < 1.5 * 256 + 20  # The index's filters take 2.5 bytes for each chunk.
 
 
 def test_a_gc_epoch_with_many_shards_keeps_the_memory_limit(start_cluster):
