@@ -183,6 +183,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   Task<SettleChunksReply> Settle(bool scrubs) override {
     if (scrubs) node_.containers.CloseFiles();
+    const TimePoint start_time = GetTime();
     const uint64_t adopted_count = verifier_.GetAdoptedCount();
     Status compaction;
     Status status = co_await RepairAndCompact(scrubs, compaction);
@@ -196,6 +197,7 @@ class ChunkStoreImpl final : public ChunkStore {
       status = co_await RepairAndCompact(/*scrubs=*/false, compaction);
       has_progressed = node_.GetCounters().repaired_bytes != repaired_bytes;
     }
+    const TimePoint merge_time = GetTime();
     for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
       if (node_.runs.IsRemovalDue())
         co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
@@ -205,6 +207,8 @@ class ChunkStoreImpl final : public ChunkStore {
       });
     }
     co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
+    spdlog::info("settling took {} ms, of which merging the chunk indexes took {} ms",
+                 (GetTime() - start_time) / 1ms, (GetTime() - merge_time) / 1ms);
     if (status.ok()) status = compaction;
     if (status.ok()) status = CheckJournalReserve();
     SettleChunksReply reply{.error = std::string(status.message()), .node = node_.options.node};
@@ -225,9 +229,13 @@ class ChunkStoreImpl final : public ChunkStore {
 
   // Returns the error of some replica, and prefers kNoSpace.
   Task<Status> RepairAndCompact(bool scrubs, Status& compaction) {
+    const TimePoint start_time = GetTime();
     const std::vector<std::optional<Status>> outcomes = co_await registry_.RunOnAllShards(
         [scrubs](ChunkShard& shard) { return shard.Settle(scrubs); });
+    const TimePoint compaction_time = GetTime();
     compaction = co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
+    spdlog::info("settling: repairs and surplus copies took {} ms, and compaction {} ms",
+                 (compaction_time - start_time) / 1ms, (GetTime() - compaction_time) / 1ms);
     co_await AwaitFor(kEpochAfterLossTimeout, verifier_.RecordEpochAfterLosses());
     Status status;
     for (const std::optional<Status>& outcome : outcomes) {
