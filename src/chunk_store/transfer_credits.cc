@@ -62,6 +62,7 @@ struct TransferCredits::State {
   uint64_t request_count ABSL_GUARDED_BY(mutex) = 0;
   // A credit may be returned on a thread that has no clock.
   TimePoint last_request_time ABSL_GUARDED_BY(mutex);
+  TimePoint queue_start_time ABSL_GUARDED_BY(mutex);  // When `waiters` was last empty.
   int64_t overdue_allowance_bytes ABSL_GUARDED_BY(mutex) = 0;
   // The waits and the number of recently granted requests.
   DecayingSum recent_wait_ns ABSL_GUARDED_BY(mutex){kWaitWindow};
@@ -117,6 +118,7 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
     const auto expedited = state_->expedited_hosts.find(host_name);
     if (expedited != state_->expedited_hosts.end() && now < expedited->second.end_time)
       waiter.due_time = std::min(due_time, expedited->second.start_time);
+    if (state_->waiters.empty()) state_->queue_start_time = now;
     state_->waiters.emplace(order, waiter);
     state_->due_times.emplace(waiter.due_time, order);
     state_->waiting_memory_bytes += memory_bytes;
@@ -156,12 +158,14 @@ void TransferCredits::ExpediteHost(const std::string& host_name, Duration durati
 
 Duration TransferCredits::GetMeanWait() const {
   const MutexLock lock(state_->mutex);
+  if (state_->waiters.empty()) return {};
   const TimePoint now = GetTime();
   Duration sum{};
   for (const auto& [order, waiter] : state_->waiters) sum += now - waiter.request_time;
-  return (sum + Duration(state_->recent_wait_ns.GetSum(now))) * kGrantWeight /
-         static_cast<int64_t>(((state_->waiters.size() + 1) * kGrantWeight) +
-                              state_->recent_grants.GetSum(now));
+  const Duration mean = (sum + Duration(state_->recent_wait_ns.GetSum(now))) * kGrantWeight /
+                        static_cast<int64_t>(((state_->waiters.size() + 1) * kGrantWeight) +
+                                             state_->recent_grants.GetSum(now));
+  return std::min(mean, now - state_->queue_start_time);
 }
 
 std::optional<uint64_t> TransferCredits::GetFairRate() const {

@@ -33,7 +33,8 @@ class TransferCredits {
   void FailWaiters(ShardId shard, const Status& error);
   // Makes the host's requests overdue: those that wait, and those of the next `duration`.
   void ExpediteHost(const std::string& host_name, Duration duration);
-  // Of the requests that wait, and of those that were granted in about the last second.
+  // Of the requests that wait, and of those that were granted in about the last second. It is at
+  // most the time since the queue was last empty, because a mean outlasts the queue by seconds.
   Duration GetMeanWait() const;
   // The bytes per second that each waiting host gets. Returns nullopt unless many hosts wait.
   std::optional<uint64_t> GetFairRate() const;

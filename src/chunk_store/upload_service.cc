@@ -265,10 +265,10 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
     claims_.Release(*announced);
   }
   if (!claim->credit) {
-    // Usually the Offer's credit has expired. The upload is due at once, because in the fair order
-    // it would wait while the host's later Offers become overdue and overtake it.
+    // Usually the Offer's credit has expired, or came from the previous leader. The upload has then
+    // waited for its turn already, so it precedes all Offers, also the overdue ones.
     claim->credit =
-        HIVEFS_CO_TRY(co_await AcquireCredit(caller, stored_size, stored_size, GetTime()));
+        HIVEFS_CO_TRY(co_await AcquireCredit(caller, stored_size, stored_size, TimePoint::min()));
   }
 
   const TimePoint start_time = GetTime();

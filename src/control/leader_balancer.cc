@@ -17,12 +17,10 @@ constexpr Duration kMinCongestedWait = 100ms;
 constexpr int kCongestedWaitFactor = 3;
 constexpr double kSteadyWaitRatio = 0.8;
 constexpr double kLongestWaitRatio = 0.7;
-// A target leads at most this fraction more chunk shards than the mean, plus one.
-constexpr size_t kTargetExcessDivisor = 16;
-// In one round a node sheds an eighth of its chunk leaderships, and more from this wait on.
-constexpr size_t kShedDivisor = 8;
-constexpr Duration kLongWait = 1s;
-constexpr size_t kLongWaitShedDivisor = 3;
+// A target leads at most this fraction more chunk shards than the mean, or one more.
+constexpr size_t kTargetExcessDivisor = 5;
+// In one round a node sheds this fraction of its chunk leaderships, rounded up.
+constexpr size_t kShedDivisor = 4;
 // A node gets no chunk leadership for this long after its congestion.
 constexpr Duration kCongestionRetention = 5s;
 // For this long after any congestion, a node regains only one chunk leadership in each round.
@@ -116,6 +114,7 @@ void LeaderBalancer::UpdateLoads(const ShardMap& map, const NodeReports& reports
     load.must_shed = is_congested && load.is_congested && wait >= kSteadyWaitRatio * load.wait &&
                      wait >= kLongestWaitRatio * sorted_waits.back();
     load.wait = wait;
+    load.leadership_count = CountChunkLeaderships(reports.at(node));
     load.is_congested = is_congested;
     if (is_congested) congestion_time_ = load.congestion_time = now;
   }
@@ -126,13 +125,11 @@ bool LeaderBalancer::HasSpareCapacity(NodeId node, TimePoint now) const {
   return load == loads_.end() || now >= load->second.congestion_time + kCongestionRetention;
 }
 
-void LeaderBalancer::ShedLeaderships(const ShardMap& map, const NodeReports& reports, NodeId node,
-                                     TimePoint now, std::vector<LeaderMove>& moves) {
-  const Duration wait = loads_.at(node).wait;
-  // Among equal nodes a queue forms by chance, and a larger share would only move it to the target.
-  const size_t mean_count = map.chunk_shards.size() / loads_.size();
-  const size_t max_target_count = mean_count + 1 + (mean_count / kTargetExcessDivisor);
-  std::vector<std::tuple<Duration, uint64_t, NodeId, ShardId>> candidates;
+std::vector<MoveLeaderRequest> LeaderBalancer::ListShedCandidates(const ShardMap& map,
+                                                                  const NodeReports& reports,
+                                                                  NodeId node,
+                                                                  TimePoint now) const {
+  std::vector<MoveLeaderRequest> candidates;
   for (const RaftReplicaStatus& replica : reports.at(node).replicas) {
     const ShardInfo* shard = map.FindShard(replica.shard);
     if (replica.role != RaftRole::kLeader || shard == nullptr || !map.IsChunkShard(shard->id))
@@ -140,32 +137,40 @@ void LeaderBalancer::ShedLeaderships(const ShardMap& map, const NodeReports& rep
     for (const NodeId target : GetBaseVoters(map, *shard)) {
       const auto load = loads_.find(target);
       const RaftFollowerStatus* follower = FindCurrentFollower(target, replica);
-      if (load == loads_.end() || follower == nullptr || follower->is_recovering ||
-          !shard->leaving_nodes.empty() || !HasSpareCapacity(target, now) ||
-          kCongestedWaitFactor * load->second.wait > wait ||
-          CountChunkLeaderships(reports.at(target)) >= max_target_count ||
-          LacksChunks(reports.at(target), shard->id)) {
-        continue;
+      if (load != loads_.end() && follower != nullptr && !follower->is_recovering &&
+          shard->leaving_nodes.empty() && HasSpareCapacity(target, now) &&
+          kCongestedWaitFactor * load->second.wait <= loads_.at(node).wait &&
+          !LacksChunks(reports.at(target), shard->id)) {
+        candidates.push_back({shard->id, target});
       }
-      candidates.emplace_back(load->second.wait, reports.at(target).CountLeaderships(), target,
-                              shard->id);
     }
   }
-  std::ranges::sort(candidates);
-  const size_t leadership_count = CountChunkLeaderships(reports.at(node));
-  const size_t max_count =
-      1 + (leadership_count / (wait >= kLongWait ? kLongWaitShedDivisor : kShedDivisor));
-  std::set<NodeId> targets;
-  std::set<ShardId> shards;
-  for (const auto& [target_wait, count, target, shard] : candidates) {
-    if (shards.size() == max_count) break;
-    if (targets.contains(target) || !shards.insert(shard).second) continue;
-    targets.insert(target);
-    moves.push_back({node, {shard, target}});
+  return candidates;
+}
+
+void LeaderBalancer::ShedLeaderships(const ShardMap& map, const NodeReports& reports, NodeId node,
+                                     TimePoint now, std::vector<LeaderMove>& moves) {
+  // Among equal nodes a queue forms by chance, and a larger share would only move it to the target.
+  const size_t mean_count = map.chunk_shards.size() / loads_.size();
+  const size_t max_target_count =
+      mean_count + std::max<size_t>(1, mean_count / kTargetExcessDivisor);
+  const size_t leadership_count = loads_.at(node).leadership_count;
+  std::vector<MoveLeaderRequest> candidates = ListShedCandidates(map, reports, node, now);
+  size_t move_count = 0;
+  for (; !candidates.empty() && kShedDivisor * move_count < leadership_count; ++move_count) {
+    const MoveLeaderRequest move = std::ranges::min(candidates, {}, [this](const auto& candidate) {
+      const NodeLoad& load = loads_.at(candidate.target);
+      return std::pair(load.leadership_count, load.wait);
+    });
+    size_t& target_count = loads_.at(move.target).leadership_count;
+    if (target_count >= max_target_count) break;
+    ++target_count;
+    moves.push_back({node, move});
+    std::erase_if(candidates, [&](const auto& candidate) { return candidate.shard == move.shard; });
   }
-  if (shards.empty()) return;
+  if (move_count == 0) return;
   spdlog::info("uploads wait {} ms for {}, which gives up {} of its {} chunk leaderships",
-               wait / 1ms, map.GetNodeName(node), shards.size(), leadership_count);
+               loads_.at(node).wait / 1ms, map.GetNodeName(node), move_count, leadership_count);
 }
 
 void LeaderBalancer::ReturnLeaderships(const ShardMap& map, const NodeReports& reports,

@@ -23,13 +23,16 @@ class LeaderBalancer {
 
  private:
   struct NodeLoad {
-    Duration wait{};  // See ChunkNodeStatistics::upload_wait_ms.
+    Duration wait{};              // See ChunkNodeStatistics::upload_wait_ms.
+    size_t leadership_count = 0;  // Of chunk shards, with those that this round moves to the node.
     bool is_congested = false;
     bool must_shed = false;
     TimePoint congestion_time = TimePoint::min();  // Of the last round with `is_congested`.
   };
 
   void UpdateLoads(const ShardMap& map, const NodeReports& reports, TimePoint now);
+  std::vector<MoveLeaderRequest> ListShedCandidates(const ShardMap& map, const NodeReports& reports,
+                                                    NodeId node, TimePoint now) const;
   void ShedLeaderships(const ShardMap& map, const NodeReports& reports, NodeId node, TimePoint now,
                        std::vector<LeaderMove>& moves);
   void ReturnLeaderships(const ShardMap& map, const NodeReports& reports, TimePoint now,

@@ -168,6 +168,21 @@ TEST_F(TransferCreditsTest, TheWaitersOfOneShardFailAndNoLongerCount) {
   EXPECT_LT(credits.GetMeanWait(), 100ms);
 }
 
+TEST_F(TransferCreditsTest, TheMeanWaitEndsWithTheQueue) {
+  TransferCredits credits(1000);
+  TransferCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
+  for (int count = 0; count < 100; ++count) std::ignore = credits.Acquire("host", 1, 0);
+  simulator_.RunFor(1s);
+  EXPECT_GT(credits.GetMeanWait(), 900ms);
+  held.reset();
+  simulator_.RunFor(500ms);
+  EXPECT_EQ(credits.GetMeanWait(), Duration());
+  held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
+  const auto next = credits.Acquire("host", 1, 0);
+  simulator_.RunFor(10ms);
+  EXPECT_LE(credits.GetMeanWait(), 20ms);
+}
+
 TEST_F(TransferCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {
   TransferCredits credits(1000);
   TransferCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));

@@ -60,16 +60,22 @@ class LeaderBalancerTest : public testing::Test {
 
 TEST_F(LeaderBalancerTest, ACongestedNodeShedsAFewLeadershipsAtATimeAndRegainsThemOneByOne) {
   EXPECT_EQ(RunRounds(1, {{5, 400}}), 0);
-  EXPECT_EQ(RunRounds(1, {{5, 400}}), 3);
+  EXPECT_EQ(RunRounds(1, {{5, 400}}), 4);
   EXPECT_EQ(RunRounds(1, {{5, 250}}), 0) << "its queue already shrinks";
   RunRounds(20, {{5, 400}});
   EXPECT_LE(CountLeaderships(5), 2) << "only the limit of the targets leaves it any";
   for (uint32_t node = 1; node <= kNodeCount; ++node)
-    EXPECT_LE(CountLeaderships(node), kShardsPerNode + 2);
+    EXPECT_LE(CountLeaderships(node), kShardsPerNode + 3);
   EXPECT_EQ(RunRounds(9), 0);
   EXPECT_EQ(RunRounds(3), 3);
   RunRounds(kShardsPerNode);
   EXPECT_EQ(CountLeaderships(5), kShardsPerNode);
+}
+
+TEST_F(LeaderBalancerTest, TheTargetsHaveRoomForSeveralCongestedNodesInTurn) {
+  for (const uint32_t node : {2, 7}) RunRounds(5, {{node, 600}});
+  EXPECT_LE(CountLeaderships(2), kShardsPerNode / 3);
+  EXPECT_LE(CountLeaderships(7), kShardsPerNode / 2);
 }
 
 TEST_F(LeaderBalancerTest, NothingMovesIfAllNodesAreOverloaded) {
