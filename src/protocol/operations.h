@@ -17,7 +17,8 @@ namespace hivefs {
 struct CreateOperation {
   InodeId parent;
   std::string name;
-  // In a record: a granted serial with the slot of `parent`. Otherwise 0; the hive assigns it.
+  // In a record: a granted serial with the slot of `parent`. In a request the hive assigns it, and
+  // a value other than 0 only proposes the slot of a directory.
   InodeId inode;
   uint32_t mode = 0;
   uint32_t uid = 0;

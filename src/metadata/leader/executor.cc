@@ -283,11 +283,12 @@ Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& 
   co_return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry.inode);
 }
 
-// A directory goes to a random shard that answers, and any other inode to the slot of its parent.
+// A directory goes to the slot that the host proposes or to a random one, if its shard answers. Any
+// other inode goes to the slot of its parent.
 Task<Result<InodeId>> Executor::AllocateInode(const CreateOperation& create) {
   constexpr int kMaxSlotChoiceCount = 4;
   for (int count = 0; S_ISDIR(create.mode) && count < kMaxSlotChoiceCount; ++count) {
-    const uint32_t slot = GetSlot(InodeId{GenerateRandom()});
+    const uint32_t slot = GetSlot(count == 0 && create.inode ? create.inode : InodeId{GenerateRandom()});
     const ShardId shard = context_.GetShardOf(MakeInodeId(0, slot));
     if (GetTime() < serial_ranges_[shard].avoidance_end_time) continue;
     if (auto inode = co_await AwaitFor(kAllocationTimeout, AllocateInodeInSlot(slot)))

@@ -21,7 +21,7 @@ Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operati
       HIVEFS_CO_TRY(co_await context_.reader.GetKnownDirectory(operation.parent));
   NameChange change(context_, std::move(interrupt), std::move(conditions));
   HIVEFS_CO_TRY(co_await change.LockInodes(operation, {.parent = parent}));
-  // A new directory in an unowned one goes to a random shard, which spreads the load.
+  // A new directory in an unowned one can go to another shard, which spreads the load.
   if (!S_ISDIR(operation.mode) && context_.order.MayDefer()) {
     co_await context_.prefetcher.PrepareCreation(parent);
   }

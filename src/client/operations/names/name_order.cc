@@ -14,6 +14,9 @@ constexpr Duration kMaxDeferralPause = 10s;
 constexpr Duration kMaxTimeSlice = 100ms;
 // The shard rewrites the list of a journal's incomplete entries with each new one.
 constexpr size_t kChangeCountPerPush = 64;
+// One of this many concurrently created directories still goes to a random shard. Otherwise a host
+// that is always busy would create all of its directories on one shard.
+constexpr size_t kDirectoryCountPerRandomSlot = 8;
 
 }  // namespace
 
@@ -98,6 +101,19 @@ Task<Status> NameOrder::WaitForTimeSlice(ShardId shard, Waiter waiter) {
   time_slice_end_ =
       GetTime() + std::min(kDeferralPauseFactor * (GetTime() - start_time), kMaxTimeSlice);
   co_return Status();
+}
+
+InodeId NameOrder::ProposeDirectorySlot() {
+  RemoveVisibleChanges();
+  if (deferred_changes_.empty()) {
+    concurrent_directory_count_ = 0;
+    return {};
+  }
+  if (++concurrent_directory_count_ % kDirectoryCountPerRandomSlot == 0) return {};
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  const ShardInfo& shard = *map->FindShard(deferred_changes_.begin()->first);
+  const uint32_t slot_offset = GenerateRandom() % (shard.range_end - shard.range_begin);
+  return MakeInodeId(1, shard.range_begin + slot_offset);
 }
 
 bool NameOrder::HasDeferredChangesOutside(ShardId shard) {

@@ -43,6 +43,10 @@ class NameOrder {
   // WaitForDeferredChanges for a record on `shard`. Programs that append records on different
   // shards would otherwise alternate, with one commit for each record. So each gets a time slice.
   Task<Status> WaitForTimeSlice(ShardId shard, Waiter waiter);
+  // Call it directly after WaitForDeferredChanges. Any deferred change is then one of a concurrent
+  // program, whose shard a new directory should share, so that the two need no time slices. Returns
+  // the value of CreateOperation::inode for that directory.
+  InodeId ProposeDirectorySlot();
 
  private:
   struct DeferredChanges {
@@ -63,6 +67,7 @@ class NameOrder {
   TimePoint time_slice_end_;
   bool is_switching_shard_ = false;  // A record is waiting for the next time slice.
   Notifier shard_switched_;
+  size_t concurrent_directory_count_ = 0;  // See ProposeDirectorySlot.
   size_t unregistered_shard_count_ = 0;
   Notifier registered_;
   TaskScope scope_;
