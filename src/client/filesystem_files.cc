@@ -2,6 +2,7 @@
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
+#include "client/operations/names/rename.h"
 #include "client/operations/sibling_prefetch.h"
 
 namespace hivefs {
@@ -75,6 +76,7 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   Status status;
   // A read-only handle may have created the file, but it does not sync for another writer.
   if (file->is_writable || (inode->IsOwned() && !inode->HasWritableHandle())) {
+    StartCommitBeforeRename(host_->names, *inode);
     status = co_await host_->io.Sync(inode);
   }
   if (inode->has_locks || file->uses_locks) {
@@ -92,6 +94,7 @@ Task<> Filesystem::Release(FileHandleId handle) {
 
 Task<Status> Filesystem::Sync(FileHandleId handle) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
+  StartCommitBeforeRename(host_->names, *file->inode);
   HIVEFS_CO_TRY(co_await host_->io.Sync(file->inode));
   co_return file->CheckNotStale();
 }

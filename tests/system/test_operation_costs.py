@@ -77,7 +77,7 @@ def link_and_unlink(path):
 # Each operation gets one directory through both mounts, and its own index. The first mount has
 # created that directory and its `file`. The numbers follow the order of TOLERANCES.
 OPERATIONS = {
-    "shared_publish": (lambda paths, index: publish_file(paths[index % 2] / str(index)), 16, 4, 2),
+    "shared_publish": (lambda paths, index: publish_file(paths[index % 2] / str(index)), 16, 4, 5),
     "owned_publish": (lambda paths, index: publish_in_new_directory(paths[0], index), 9, 0, 0),
     "shared_symlink": (lambda paths, index: link_and_unlink(paths[index % 2] / "x"), 8, 4, 2),
     "cached_read": (lambda paths, _: read_file(paths[1] / "file"), 3, 0, 0),

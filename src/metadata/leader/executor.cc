@@ -288,7 +288,8 @@ Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& 
 Task<Result<InodeId>> Executor::AllocateInode(const CreateOperation& create) {
   constexpr int kMaxSlotChoiceCount = 4;
   for (int count = 0; S_ISDIR(create.mode) && count < kMaxSlotChoiceCount; ++count) {
-    const uint32_t slot = GetSlot(count == 0 && create.inode ? create.inode : InodeId{GenerateRandom()});
+    const uint32_t slot =
+        GetSlot(count == 0 && create.inode ? create.inode : InodeId{GenerateRandom()});
     const ShardId shard = context_.GetShardOf(MakeInodeId(0, slot));
     if (GetTime() < serial_ranges_[shard].avoidance_end_time) continue;
     if (auto inode = co_await AwaitFor(kAllocationTimeout, AllocateInodeInSlot(slot)))

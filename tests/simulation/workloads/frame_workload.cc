@@ -1,6 +1,6 @@
-// Every host publishes files under new names. The rename does not wait for the upload. A frame is
-// whole or absent, and absent only until it or a later marker is seen, or its visibility is
-// promised.
+// Every host publishes files under new names. The rename of a large frame does not wait for the
+// upload. It is whole or absent, and absent only until it or a later marker is seen, or its
+// visibility is promised. A small frame is never absent after its rename.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -118,9 +118,10 @@ class FrameWorkload final : public Workload {
     }
     const bool is_confirmed = frame.confirm_time < start_time;
     if (is_confirmed) context_.CountEvent("branch.incomplete_entry_hidden");
+    const bool is_small = frame.content.size() == context_.cluster().options().chunking.mean_size;
     if (frame.first_seen_time < start_time ||
         (is_confirmed &&
-         (reader == frame.host ||
+         (is_small || reader == frame.host ||
           context_.IsVisibilityPromised(*frame.host, frame.start_time, start_time)))) {
       context_.ReportViolation("visibility", fmt::format("frame {} is absent", frame.name));
     }

@@ -1,6 +1,5 @@
 // Every host replaces one name by rename, or unlinks it, while others read it. The name must behave
-// as a linearizable register of whole files, and an open file must outlive its name. Only the last
-// rename can be hidden, until another host has seen it or its visibility is promised.
+// as a linearizable register of whole files, and an open file must outlive its name.
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -23,8 +22,8 @@ class PublishWorkload final : public Workload {
 
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
-      context_.StartApplication(host, "publish", [this, &host](SimulatedMount& mount) {
-        return random_.GenerateBool(0.15) ? Unpublish(host, mount) : Publish(host, mount);
+      context_.StartApplication(host, "publish", [this](SimulatedMount& mount) {
+        return random_.GenerateBool(0.15) ? Unpublish(mount) : Publish(mount);
       });
       context_.StartApplication(host, "published_read", [this, &host](SimulatedMount& mount) {
         return ReadPublishedFile(&host, mount);
@@ -42,33 +41,30 @@ class PublishWorkload final : public Workload {
     Duration start_time{};
     // By this time it has taken effect. The outcome of an interrupted call stays unknown.
     Duration end_time = Duration::max();
-    const SimulatedHost* host = nullptr;   // Of a rename.
-    Duration seen_time = Duration::max();  // By another host.
   };
 
-  Task<Status> Publish(const SimulatedHost& host, SimulatedMount& mount) {
+  Task<Status> Publish(SimulatedMount& mount) {
     const uint64_t serial = ++file_count_;
     const std::string content =
         context_.GenerateContent(context_.GenerateSize()) + fmt::format("<{}>", serial);
     const std::string temporary_path =
         fmt::format("{}{}/{}", directory_, random_.PickValue({"", "/staging"}), serial);
     HIVEFS_CO_TRY(co_await mount.WriteFile(temporary_path, content));
-    co_return co_await RecordPublication(content, mount.Rename(temporary_path, path_), &host);
+    co_return co_await RecordPublication(content, mount.Rename(temporary_path, path_));
   }
 
-  Task<Status> Unpublish(const SimulatedHost& host, SimulatedMount& mount) {
+  Task<Status> Unpublish(SimulatedMount& mount) {
     const Duration start_time = context_.GetElapsedTime();
     const Status status = co_await RecordPublication("", mount.Remove(path_));
     if (status.ToErrno() != ENOENT) co_return status;
-    CheckObservation(&host, "", start_time, context_.GetElapsedTime());
+    CheckObservation("", start_time, context_.GetElapsedTime());
     co_return Status();
   }
 
-  Task<Status> RecordPublication(std::string content, Task<Status> request,
-                                 const SimulatedHost* host = nullptr) {
+  Task<Status> RecordPublication(std::string content, Task<Status> request) {
     spdlog::debug("publish {} as {}", DescribeContent(content), path_);
-    const auto publication = publications_.insert(
-        publications_.end(), {content, context_.GetElapsedTime(), Duration::max(), host});
+    const auto publication =
+        publications_.insert(publications_.end(), {content, context_.GetElapsedTime()});
     const Status status = co_await request;
     spdlog::debug("published {}: {}", DescribeContent(content), status.message());
     if (status.ok()) {
@@ -89,7 +85,7 @@ class PublishWorkload final : public Workload {
     if (opened.status().ToErrno() == ESTALE) opened = co_await mount.Open(path_, O_RDONLY);
     const Duration open_time = context_.GetElapsedTime();
     if (opened.status().ToErrno() == ENOENT) {
-      CheckObservation(host, "", start_time, open_time);
+      CheckObservation("", start_time, open_time);
       co_return Status();
     }
     const FileHandleId handle = HIVEFS_CO_TRY(opened);
@@ -101,26 +97,16 @@ class PublishWorkload final : public Workload {
     if (content.status().ToErrno() == ESTALE && !is_protected) co_return Status();
     HIVEFS_CO_TRY(content.status().WithContext("read of an open file"));
     if (content->empty()) context_.ReportViolation("atomic rename", path_ + " is empty");
-    CheckObservation(host, *content, start_time, open_time);
+    CheckObservation(*content, start_time, open_time);
     co_return Status();
   }
 
-  // A null `reader` must see every confirmed rename.
-  void CheckObservation(const SimulatedHost* reader, const std::string& content,
-                        Duration start_time, Duration end_time) {
+  void CheckObservation(const std::string& content, Duration start_time, Duration end_time) {
     spdlog::debug("observed {} as {}", path_, DescribeContent(content));
     // A publication is superseded if another one lies wholly between it and the observation.
     Duration newest_start_time{};
-    Duration previous_start_time{};
-    const SimulatedHost* hiding_host = nullptr;
     for (const Publication& publication : publications_) {
-      if (publication.end_time >= start_time) continue;
-      previous_start_time = std::exchange(newest_start_time, publication.start_time);
-      hiding_host = publication.seen_time < start_time ? nullptr : publication.host;
-    }
-    if (content.empty() && reader != nullptr && hiding_host != nullptr && hiding_host != reader &&
-        !context_.IsVisibilityPromised(*hiding_host, newest_start_time, start_time)) {
-      newest_start_time = previous_start_time;
+      if (publication.end_time < start_time) newest_start_time = publication.start_time;
     }
     const auto match = std::ranges::find_if(publications_, [&](const Publication& publication) {
       return publication.end_time >= newest_start_time && publication.start_time <= end_time &&
@@ -133,7 +119,6 @@ class PublishWorkload final : public Workload {
                       DescribeContent(content)));
     } else if (!content.empty()) {
       match->end_time = std::min(match->end_time, end_time);
-      if (match->host != reader) match->seen_time = std::min(match->seen_time, end_time);
     }
   }
 

@@ -1,14 +1,30 @@
 // No change of names by a host becomes visible before its earlier, deferred ones.
 
+#include <absl/cleanup/cleanup.h>
+
+#include "client/operations/names/rename.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
 namespace {
 
+constexpr ChunkingParameters kChunking{.min_size = 512, .mean_size = 1024, .max_size = 4096};
+constexpr size_t kMinEarlyRenameBytes = kMinEarlyRenameChunkCount * kChunking.mean_size;
+
+// The content is large enough for an early rename.
+std::string MakeContent(const std::string& path) {
+  std::string content = "content of " + path;
+  content.resize(kMinEarlyRenameBytes, '.');
+  return content;
+}
+
 // Host 0 writes, and host 1 reads. The directory `near_` is on the root's shard, and `far_` is not.
 class NameOrderTest : public OpenFileFixture<SeededSimulationTest> {
  protected:
-  NameOrderTest() {
+  explicit NameOrderTest(uint64_t capacity_bytes = 0)
+      : OpenFileFixture(
+            {.chunking = kChunking,
+             .node = {.data_directories = {"/data"}, .capacity_bytes = capacity_bytes}}) {
     const auto map = cluster_.router().GetShardMap();
     for (int index = 0; near_.empty() || far_.empty(); ++index) {
       const std::string path = fmt::format("/{}", index);
@@ -30,8 +46,12 @@ class NameOrderTest : public OpenFileFixture<SeededSimulationTest> {
     RunOnHost(0, [&](auto& mount) { return mount.Rename(path, new_path); });
   }
   void PublishFile(const std::string& path) {
-    WriteFile(path + ".tmp", "content of " + path);
+    WriteFile(path + ".tmp", MakeContent(path));
     RenamePath(path + ".tmp", path);
+  }
+  ShardId FindShard(const std::string& path) {
+    const InodeId inode = RunOnHost(0, [&](auto& mount) { return mount.ResolvePath(path); }).inode;
+    return cluster_.router().GetShardMap()->GetMetadataShard(inode).id;
   }
   void CutWriterPower() { GetProcess(0).CutPower(); }
   bool IsVisible(const std::string& path) {
@@ -43,12 +63,38 @@ class NameOrderTest : public OpenFileFixture<SeededSimulationTest> {
   }
   void ExpectPublished(const std::string& path) {
     ASSERT_TRUE(IsVisible(path)) << path;
-    EXPECT_EQ(ReadPath(1, path), "content of " + path);
+    EXPECT_TRUE(ReadPath(1, path) == MakeContent(path)) << path;
   }
 
   std::string near_;
   std::string far_;
 };
+
+TEST_P(NameOrderTest, ASmallFileHasItsNewNameAfterItsHostFails) {
+  std::map<std::string, std::string> contents;
+  for (const size_t size : {size_t{0}, size_t{1}, kMinEarlyRenameBytes - 1}) {
+    const std::string path = fmt::format("/small-{}", size);
+    WriteFile(path + ".tmp", contents[path] = random_.GenerateBytes(size));
+    if (size == 1) PublishFile("/part");
+    RenamePath(path + ".tmp", path);
+  }
+  CutWriterPower();
+  for (const auto& [path, content] : contents) {
+    ASSERT_TRUE(IsVisible(path)) << path;
+    EXPECT_TRUE(ReadPath(1, path) == content) << path;
+  }
+}
+
+TEST_P(NameOrderTest, APublisherCommitsItsNextFileBeforeTheRename) {
+  constexpr Duration kRoundTrip = 10ms;
+  simulator_.fabric().latency() = {.minimum = kRoundTrip / 2, .maximum = kRoundTrip / 2};
+  WriteFile("/first.tmp", "first");
+  RenamePath("/first.tmp", "/first");
+  WriteFile("/second.tmp", "second");
+  simulator_.RunFor(10 * kRoundTrip);
+  CutWriterPower();
+  EXPECT_EQ(ReadPath(1, "/second.tmp"), "second");
+}
 
 TEST_P(NameOrderTest, ANewFileStaysHiddenWithAnEarlierPartAndAppearsWithIt) {
   PublishFile("/part");
@@ -106,7 +152,7 @@ TEST_P(NameOrderTest, ARecordOnAnotherShardFollowsAnEarlierPart) {
 }
 
 TEST_P(NameOrderTest, AFileThatWasWrittenFirstAppearsInTheOrderOfTheRenames) {
-  WriteFile("/manifest.tmp", "new");
+  WriteFile("/manifest.tmp", MakeContent("/manifest"));
   simulator_.RunFor(GetParam() % 2 == 0 ? 0ms : 500ms);  // The longer time commits the file.
   PublishFile("/part");
   RenamePath("/manifest.tmp", "/manifest");
@@ -207,6 +253,77 @@ TEST_P(NewDirectoryOrderTest, ProgramsOnTwoShardsNeedNoCommitForEachChange) {
   EXPECT_LT((simulator_.scheduler().elapsed_time() - start_time) / 1ms, kChangeCount * 20 / 2);
 }
 
+TEST_P(NewDirectoryOrderTest, ConcurrentProgramsCreateMostDirectoriesOnOneShard) {
+  constexpr int kDirectoryCount = 32;
+  bool is_finished = false;
+  const auto fill_directory = [&](SimulatedMount& mount) -> Task<Status> {
+    int index = 0;
+    while (!is_finished) {
+      HIVEFS_CO_TRY(co_await MakeSymlink(mount, "/parts", std::to_string(++index)));
+    }
+    co_return Status();
+  };
+  const auto make_directories = [&](SimulatedMount& mount) -> Task<Status> {
+    const absl::Cleanup finish = [&] { is_finished = true; };
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      HIVEFS_CO_TRY(co_await mount.MakeDirectory(fmt::format("/new-{}", index)));
+    }
+    co_return Status();
+  };
+  simulator_.fabric().latency() = {.minimum = 2ms, .maximum = 2ms};
+  std::vector<Task<Status>> programs;
+  programs.push_back(cluster_.hosts()[0].RunApplication(fill_directory));
+  programs.push_back(cluster_.hosts()[0].RunApplication(make_directories));
+  ASSERT_OK(Await(AwaitAllOk(std::move(programs))));
+  int shared_count = 0;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    shared_count += FindShard(fmt::format("/new-{}", index)) == FindShard("/parts") ? 1 : 0;
+  }
+  EXPECT_GE(shared_count, kDirectoryCount * 3 / 4);
+}
+
+TEST_P(NewDirectoryOrderTest, OneProgramSpreadsItsDirectoriesOverTheShards) {
+  constexpr int kDirectoryCount = 64;
+  int change_count = 0;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const std::string path = fmt::format("/new-{}", index);
+    RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory(path); });
+    WriteFile(path + "/settings", "content");
+    if (index > 0 && FindShard(path) != FindShard(fmt::format("/new-{}", index - 1)))
+      ++change_count;
+  }
+  EXPECT_GE(change_count, kDirectoryCount / 4);
+}
+
+// The pool has only its reserve for confirmed writes, and host 0 does not know that yet.
+class FullPoolOrderTest : public NameOrderTest {
+ protected:
+  FullPoolOrderTest() : NameOrderTest(8 * kMiB) {
+    RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+      for (int index = 0;; ++index) {
+        const Status status = co_await mount.WriteFile(fmt::format("/filler-{}", index),
+                                                       random_.GenerateBytes(64 * kKiB));
+        if (!status.ok()) co_return status.ToErrno() == ENOSPC ? Status() : status;
+        HIVEFS_CO_TRY(co_await mount.filesystem().Drain());
+        co_await SleepFor(200ms);
+      }
+    });
+  }
+};
+
+TEST_P(FullPoolOrderTest, ARemovalFollowsARenameThatTheReserveCanCommit) {
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+  RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory("/job"); });
+  // The reply to the upload of the first file tells the host that the pool is full.
+  WriteFile("/job/first", "first");
+  simulator_.RunFor(80ms);
+  PublishFile("/job/part");
+  simulator_.RunFor(400ms);
+  RunOnHost(0, [&](auto& mount) { return mount.Remove("/running"); });
+  CutWriterPower();
+  ExpectPublished("/job/part");
+}
+
 TEST_P(NameOrderTest, AMarkerFollowsARunOfRemovals) {
   RunOnHost(0, [&](auto& mount) { return mount.MakeDirectory("/old"); });
   for (int index = 0; index < 60; ++index) WriteFile(fmt::format("/old/{}", index), "");
@@ -227,6 +344,7 @@ TEST_P(NameOrderTest, AMarkerFollowsARunOfRemovals) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NewDirectoryOrderTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, FullPoolOrderTest, testing::Range<uint64_t>(0, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, NameOrderTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace

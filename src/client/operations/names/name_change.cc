@@ -257,10 +257,11 @@ Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order or
   co_return reply;
 }
 
-// In a full pool, the deferred changes may be waiting for the space that a removal frees.
+// A full pool still commits confirmed writes from its reserve. Once that is exhausted too, the
+// deferred changes wait for the space that a removal frees, so only then does a removal go ahead.
 Task<Status> NameChange::WaitForDeferredChanges(const Operation& operation, bool is_record) {
   const bool is_removal = std::holds_alternative<UnlinkOperation>(operation);
-  if (is_removal && host_.pipeline->IsPoolFull()) co_return Status();
+  if (is_removal && host_.pipeline->IsStalledByFullPool()) co_return Status();
   std::optional<ShardId> ordered_shard;
   if (GetRecordOfHiddenEntry(operation) != Sequence{}) ordered_shard = GetParentShard();
   const auto waiter = participants_.IsAnyAcquiredAhead() ? NameOrder::Waiter::kDeferring

@@ -21,6 +21,9 @@ struct NameChangeContext {
   InodeLocks locks;
   OwnershipPrefetcher prefetcher{host.inodes, locks, reader, ownership};
   NameOrder order{*host.router, *host.pipeline};
+  // See StartCommitBeforeRename.
+  TimePoint rename_prediction_end_time;
+  TaskScope predicted_commits;
 };
 
 // The existing inodes that an operation changes. An absent one is nullptr.

@@ -7,6 +7,9 @@
 namespace hivefs {
 namespace {
 
+// For this long after a rename has committed a new file, other new files are expected to follow.
+constexpr Duration kRenamePredictionDuration = 1s;
+
 // True if the host knows that the rename succeeds and needs no check for a cycle.
 bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
                     const HostInode* replaced) {
@@ -45,7 +48,7 @@ Task<Result<bool>> TryRenameByRecord(HostContext& host, NameChange& change,
   co_return true;
 }
 
-// Publishes a new file under an absent name, without waiting for its upload. If this host
+// Publishes a large new file under an absent name, without waiting for its upload. If this host
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
                                   RenameOperation operation) {
@@ -58,6 +61,8 @@ Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
     co_return false;
   }
   const std::shared_ptr<FileContent> content = source->content;
+  const uint64_t mean_chunk_size = host.router->GetShardMap()->chunking.mean_size;
+  if (content->GetSize() < kMinEarlyRenameChunkCount * mean_chunk_size) co_return false;
   const Sequence awaited_record = change.order().GetAwaitedRecord(change.GetParentShard());
   if (content->GetUncommittedSequence() < awaited_record) AddOrderingRecord(*source);
   HIVEFS_CO_TRY(co_await content->Flush());
@@ -106,16 +111,32 @@ Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operatio
     co_await change.PrepareRemoval(change.participants().new_parent, change.participants().replaced,
                                    operation.new_name);
   }
+  const bool is_new_file = source && source->content && GetTime() < source->early_rename_deadline;
   // A rename takes the first of these paths that accepts it. Each has a measured reason
   // (journal/decisions/201-fewer-namespace-paths.md).
   for (const auto try_path : {TryRenameByRecord, TryRenameEarly, RenameByRequest}) {
     const bool is_renamed = HIVEFS_CO_TRY(co_await try_path(host, change, operation));
-    if (is_renamed) break;
+    if (!is_renamed) continue;
+    if (is_new_file && try_path == RenameByRequest) {
+      context.rename_prediction_end_time = GetTime() + kRenamePredictionDuration;
+    }
+    break;
   }
   co_return Status();
 }
 
 }  // namespace
+
+void StartCommitBeforeRename(NameChangeContext& context, const HostInode& file) {
+  if (GetTime() >= std::min(context.rename_prediction_end_time, file.early_rename_deadline) ||
+      !file.AcceptsRecords() || !file.content || !file.content->HasUncommittedChanges()) {
+    return;
+  }
+  context.predicted_commits.Spawn([content = file.content]() -> Task<> {
+    // The sync or the rename reports a failure.
+    std::ignore = co_await content->Drain(CommitWaiter::kApplication);
+  });
+}
 
 Task<Status> RenameEntry(NameChangeContext& context, RenameOperation operation,
                          InterruptFlag interrupt, NameConditions conditions) {

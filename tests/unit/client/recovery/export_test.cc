@@ -53,21 +53,29 @@ TEST_F(ExportTest, ChangesOnTopOfAnEvictedClonesVersionAreMarkedIncomplete) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file.incomplete", "next synced"}}));
 }
 
-TEST_F(ExportTest, AnEmptyFileThatIsHiddenWithAnEarlyRenameIsExported) {
-  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
-    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", "content"));
+class EarlyRenameExportTest : public RecoveryFixture {
+ protected:
+  EarlyRenameExportTest()
+      : RecoveryFixture(2, {.min_size = 512, .mean_size = 1024, .max_size = 4096}) {}
+
+  const std::string content_ = random_.GenerateBytes(64 * kKiB);  // Enough for an early rename.
+};
+
+TEST_F(EarlyRenameExportTest, AnEmptyFileThatIsHiddenWithAnEarlyRenameIsExported) {
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", content_));
     HIVEFS_CO_TRY(co_await mount.Rename("/part.tmp", "/part"));
     co_return co_await mount.WriteFile("/marker", "");
   });
   GetProcess(0).CutPower();
   EvictHost();
   StartHost();
-  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", "content"}}));
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", content_}}));
 }
 
-TEST_F(ExportTest, AHiddenOpenFileIsExportedAfterASyncOfItsDirectory) {
-  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
-    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", "content"));
+TEST_F(EarlyRenameExportTest, AHiddenOpenFileIsExportedAfterASyncOfItsDirectory) {
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.WriteFile("/part.tmp", content_));
     HIVEFS_CO_TRY(co_await mount.Rename("/part.tmp", "/part"));
     HIVEFS_CO_TRY(co_await mount.Open("/marker", O_WRONLY | O_CREAT));
     co_return co_await mount.filesystem().SyncDirectory(kRootInode);
@@ -75,7 +83,7 @@ TEST_F(ExportTest, AHiddenOpenFileIsExportedAfterASyncOfItsDirectory) {
   GetProcess(0).CutPower();
   EvictHost();
   StartHost();
-  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", "content"}}));
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/marker", ""}, {"/part", content_}}));
 }
 
 TEST_F(ExportTest, RecordsBelowTheWatermarkOfACloneAreExported) {

@@ -11,8 +11,9 @@ class RecoveryFixture : public OpenFileFixture<SimulationTest> {
  protected:
   using ContentsByPath = std::map<std::string, std::string>;
 
-  explicit RecoveryFixture(uint32_t metadata_shard_count = 2)
+  explicit RecoveryFixture(uint32_t metadata_shard_count = 2, ChunkingParameters chunking = {})
       : OpenFileFixture({.metadata_shard_count = metadata_shard_count,
+                         .chunking = chunking,
                          .host = {.journal_path = "/journal", .journal_size = 8 * kMiB}}) {}
 
   void IsolateHost() { simulator_.fabric().Isolate(GetProcess(0).name()); }
