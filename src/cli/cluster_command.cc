@@ -7,6 +7,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/formatting.h"
+#include "admin/node_addition.h"
 #include "admin/pool_directory.h"
 #include "admin/pool_status.h"
 #include "cli/cluster_fault_commands.h"
@@ -35,8 +36,8 @@ Status StartPool(const std::string& directory, const ClusterOptions& options,
         if (HasBootstrapPermit(admin))
           HIVEFS_CO_TRY(co_await BootstrapPool(router, admin, GetTime() + kPoolStartTimeout));
         for (const NodeInfo& node : nodes) {
-          const ShardMap map = HIVEFS_CO_TRY(co_await router.Call(
-              kControlShard, AddNodeRequest{node}, GetTime() + kPoolStartTimeout));
+          const ShardMap map =
+              HIVEFS_CO_TRY(co_await AddNodeToPool(router, node, GetTime() + kPoolStartTimeout));
           HIVEFS_CO_TRY(ConfigureAddedNode(directory, options, map, node.name));
         }
         co_return co_await WaitUntilAvailable(router, GetTime() + kPoolStartTimeout);

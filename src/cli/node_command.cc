@@ -1,5 +1,6 @@
 #include <set>
 
+#include "admin/node_addition.h"
 #include "admin/pool_directory.h"
 #include "admin/status_output.h"
 #include "cli/node_run_command.h"
@@ -95,8 +96,8 @@ Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
                         "node {} is already in the pool, with the configuration {}", node.name,
                         config->path);
   }
-  const ShardMap map = HIVEFS_CO_TRY(
-      co_await router.Call(kControlShard, AddNodeRequest{node}, GetTime() + kCommandTimeout));
+  const ShardMap map =
+      HIVEFS_CO_TRY(co_await AddNodeToPool(router, node, GetTime() + kCommandTimeout));
   const Config admin = HIVEFS_CO_TRY(UpdateNodeAddresses(arguments.config_path, map));
   HIVEFS_CO_TRY(WriteNodeFiles(admin, map, HIVEFS_CO_TRY(map.GetNodeByName(node.name))->id,
                                CreateDefaultNodeSettings(arguments.data_directories)));

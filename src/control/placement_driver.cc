@@ -99,10 +99,8 @@ PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlS
 
 Task<Result<ShardMap>> PlacementDriver::HandleRequest(AddNodeRequest request) {
   return state_.UpdateShardMap([node = std::move(request.node)](ShardMap& map) mutable -> Status {
-    if (const auto existing = map.GetNodeByName(node.name); existing.ok()) {
-      const NodeInfo& added = **existing;
-      if (added.address == node.address && added.rack == node.rack && !added.is_removing) return {};
-    }
+    const auto existing = map.GetNodeByName(node.name);
+    if (existing.ok() && IsAddedNode(**existing, node)) return {};
     HIVEFS_TRY(CheckNewNode(node, map.nodes));
     if (map.nodes.size() >= kMaxNodeCount) {
       return MakeError(ErrorCode::kFailedPrecondition, "a pool is limited to {} nodes",

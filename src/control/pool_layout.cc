@@ -66,6 +66,11 @@ Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nod
   return {};
 }
 
+bool IsAddedNode(const NodeInfo& existing, const NodeInfo& requested) {
+  return existing.name == requested.name && existing.address == requested.address &&
+         existing.rack == requested.rack && !existing.is_removing;
+}
+
 Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
   HIVEFS_TRY(CheckLayout(layout));
   // Uploads batch per shard, so a small pool gets few shards (journal/decisions/050-placement.md).

@@ -34,4 +34,7 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout);
 // Fails if `node` is malformed, or shares its name or address with one of `existing_nodes`.
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes);
 
+// True if `existing` is the result of an AddNodeRequest for `requested`, which has no id.
+bool IsAddedNode(const NodeInfo& existing, const NodeInfo& requested);
+
 }  // namespace hivefs

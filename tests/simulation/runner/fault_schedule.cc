@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "admin/maintenance.h"
+#include "admin/node_addition.h"
 #include "admin/pool_status.h"
 #include "admin/pool_warnings.h"
 #include "audit/pool_audit.h"
@@ -286,7 +287,7 @@ Task<> FaultSchedule::ChangeMembership() {
                                                                                            : 0)) {
     const NodeInfo node = SimulatedCluster::DescribeNode(cluster_.nodes().size());
     RecordFault("node_addition", node.name);
-    const Result<ShardMap> map = co_await router.Call(kControlShard, AddNodeRequest{node});
+    const Result<ShardMap> map = co_await AddNodeToPool(router, node);
     context_.CheckError(map.status(), "node_add");
     if (map.ok()) {
       router.UpdateShardMap(*map);
