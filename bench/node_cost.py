@@ -2,6 +2,7 @@
 """Measures the nodes' CPU time for each logical GB, and prints one JSON object for each row.
 
 Each row gets a new cluster with 4 hosts. Set HIVEFS_PROGRAM to measure another build.
+At the default size, a row of streams needs about 55 GB of memory, most of it in --directory.
 """
 
 import argparse
@@ -28,6 +29,9 @@ from local_cluster import (
 MIB = 2**20
 FILE_SIZE = 64 * MIB
 LIBRARY_SIZE = 128 * MIB
+# In a shorter run, the first touches of memory and the wait for the last file distort the figures.
+STREAM_MEBIBYTES = 2048
+FILE_MEBIBYTES = 512
 BLOCK_SIZE = 4096
 WRITES_PER_FSYNC = 1024
 # Node count and chunk shard count.
@@ -42,6 +46,14 @@ LAYOUTS = {
 REQUEST_COUNT_PATTERN = re.compile(
     r'^hivefs_node_request_duration_seconds_count\{operation="(.*)"\} (\S+)$', re.MULTILINE
 )
+SWITCH_COUNT_PATTERN = re.compile(r"ctxt_switches:\s+(\d+)")
+
+
+def count_tcp_segments() -> int:
+    """Returns the segments that all processes of this network namespace have sent."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("OutSegs")])
 
 
 class CostMeter:
@@ -58,6 +70,15 @@ class CostMeter:
         # This is the clock id that clock_getcpuclockid(3) returns.
         return sum(time.clock_gettime((~pid << 3) | 2) for pid in self.pids[role])
 
+    def count_context_switches(self) -> collections.Counter[str]:
+        """Returns the count of each node thread, because a thread that exits takes its own along."""
+        counts: collections.Counter[str] = collections.Counter()
+        for pid in self.pids["node"]:
+            for path in Path(f"/proc/{pid}/task").glob("*/status"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    counts[str(path)] = sum(map(int, SWITCH_COUNT_PATTERN.findall(path.read_text())))
+        return counts
+
     def count_requests(self) -> collections.Counter[str]:
         counts: collections.Counter[str] = collections.Counter()
         for address in self.http_addresses:
@@ -71,12 +92,17 @@ class CostMeter:
         """Fills the yielded report with the cost of each of `unit_count` units of work."""
         report: Report = {}
         start_counts = self.count_requests()
+        start_switch_counts = self.count_context_switches()
+        start_segment_count = count_tcp_segments()
         start_cpu_seconds = {role: self.read_cpu_seconds(role) for role in self.pids}
         start_time = time.monotonic()
         yield report
         report["rate"] = round(unit_count / (time.monotonic() - start_time), 3)
         for role, seconds in start_cpu_seconds.items():
             report[f"{role}_cpu"] = round((self.read_cpu_seconds(role) - seconds) / unit_count, 3)
+        report["tcp_segments"] = round((count_tcp_segments() - start_segment_count) / unit_count)
+        switch_count = (self.count_context_switches() - start_switch_counts).total()
+        report["node_context_switches"] = round(switch_count / unit_count)
         for name, count in (self.count_requests() - start_counts).most_common(6):
             report.setdefault("requests", {})[name] = round(count / unit_count)
 
@@ -101,9 +127,14 @@ def run_streams(mounts: list[Path], meter: CostMeter, size: int, *flags: str) ->
     return [write_cost, read_cost]
 
 
+def get_warm_up_size(size: int) -> int:
+    """A warm-up opens the connections, and lets the upload windows and allocators grow."""
+    return max(size // 2 // FILE_SIZE, 1) * FILE_SIZE
+
+
 def measure_streams(cluster: LocalCluster, meter: CostMeter, size: int) -> Report:
     mounts = cluster.list_mounts()
-    run_streams(mounts, meter, FILE_SIZE)  # Opens the connections, and fills the allocators.
+    run_streams(mounts, meter, get_warm_up_size(size))
     seed = f"--seed={random.getrandbits(63)}"
     new_cost, read_cost = run_streams(mounts, meter, size, seed)
     # The same seed gives the same data, which mounts that have not seen it now write.
@@ -117,7 +148,7 @@ def measure_mixed_streams(cluster: LocalCluster, meter: CostMeter, size: int) ->
     flags = [f"--library-seed={random.getrandbits(63)}", f"--library-size={LIBRARY_SIZE}"]
     flags.append("--segment-size=4MiB")
     # This stores the library, so that each later run writes it as duplicates.
-    run_streams(mounts, meter, FILE_SIZE, "--duplicates=30", *flags)
+    run_streams(mounts, meter, get_warm_up_size(size), "--duplicates=30", *flags)
     return {
         f"duplicates_{percent}": run_streams(
             mounts, meter, size, f"--duplicates={percent}", *flags
@@ -190,13 +221,19 @@ def run_row(row: str, arguments: argparse.Namespace) -> Report:
             "binaries": measure_binaries,
             "overwrites": measure_overwrites,
         }.get(row, measure_streams)
-        return measure(cluster, CostMeter(cluster, arguments.requests), arguments.mebibytes * MIB)
+        default_mebibytes = FILE_MEBIBYTES if row in ("binaries", "overwrites") else STREAM_MEBIBYTES
+        size = (arguments.mebibytes or default_mebibytes) * MIB
+        return measure(cluster, CostMeter(cluster, arguments.requests), size)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
-    parser.add_argument("--mebibytes", type=int, default=512, help="for each mount or file")
+    parser.add_argument(
+        "--mebibytes",
+        type=int,
+        help=f"for each mount (default {STREAM_MEBIBYTES}) or file (default {FILE_MEBIBYTES})",
+    )
     parser.add_argument(
         "--directory", type=Path, default=Path("/dev/shm"), help="parent of the cluster's directory"
     )
