@@ -140,12 +140,14 @@ class OpenSslAesGcm final : public AesGcm {
 }  // namespace
 
 std::unique_ptr<AesGcm> AesGcm::Create(const Key& key) {
+  if (std::unique_ptr<AesGcm> cipher = CreateVaes512AesGcm(key)) return cipher;
+  if (std::unique_ptr<AesGcm> cipher = CreateVaes256AesGcm(key)) return cipher;
+  return CreateWithLibrary(key);
+}
+
+std::unique_ptr<AesGcm> AesGcm::CreateWithLibrary(const Key& key) {
 #ifdef HIVEFS_HAS_IPSEC_MB
-  if (GetManager() != nullptr) {
-    std::unique_ptr<AesGcm> cipher =
-        GetManager()->used_arch == IMB_ARCH_AVX512 ? nullptr : CreateVaesAesGcm(key);
-    return cipher ? std::move(cipher) : std::make_unique<IpsecMbAesGcm>(key);
-  }
+  if (GetManager() != nullptr) return std::make_unique<IpsecMbAesGcm>(key);
 #endif
   return CreateWithOpenSsl(key);
 }

@@ -14,8 +14,10 @@ class AesGcm {
   using Key = std::array<uint8_t, 16>;
   using Nonce = std::array<uint8_t, 12>;
 
-  // Uses the fastest of ipsec-mb, io/tls/aes_gcm_vaes.h and OpenSSL that supports the processor.
+  // Uses the first of io/tls/aes_gcm_vaes.h, ipsec-mb and OpenSSL that supports the processor.
   static std::unique_ptr<AesGcm> Create(const Key& key);
+  // Uses the first of ipsec-mb and OpenSSL that supports the processor.
+  static std::unique_ptr<AesGcm> CreateWithLibrary(const Key& key);
   static std::unique_ptr<AesGcm> CreateWithOpenSsl(const Key& key);
   virtual ~AesGcm() = default;
 

@@ -130,7 +130,7 @@ class TlsStream final : public Stream {
       const ssize_t size = recv(socket_->descriptor.get(), space.data(), space.size(), 0);
       is_socket_drained_ = std::cmp_less(size, space.size());
       if (size > 0) {
-        std::ranges::copy(partial_record, buffer.begin());
+        partial_record.copy(buffer.data(), partial_record.size());
         ciphertext_ = buffer.first(partial_record.size() + size);
         co_return Status();
       }

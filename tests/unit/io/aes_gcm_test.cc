@@ -15,7 +15,7 @@ using AesGcmFactory = std::unique_ptr<AesGcm> (*)(const AesGcm::Key&);
 class AesGcmTest : public testing::TestWithParam<AesGcmFactory> {
  protected:
   void SetUp() override {
-    if (!GetParam()({})) GTEST_SKIP() << "the processor lacks VAES or VPCLMULQDQ";
+    if (!GetParam()({})) GTEST_SKIP() << "the processor lacks the instructions";
   }
 
   template <typename Bytes>
@@ -43,7 +43,7 @@ class AesGcmTest : public testing::TestWithParam<AesGcmFactory> {
 };
 
 TEST_P(AesGcmTest, MatchesOpenSslForEverySizeAndDivision) {
-  for (size_t size = 0; size <= 17000; size += size < 1100 ? 1 : 97) {
+  for (size_t size = 0; size <= 17000; size += size < 2100 ? 1 : 97) {
     SCOPED_TRACE(size);
     const auto key = Randomize(AesGcm::Key());
     const auto nonce = Randomize(AesGcm::Nonce());
@@ -53,7 +53,7 @@ TEST_P(AesGcmTest, MatchesOpenSslForEverySizeAndDivision) {
         SealInParts(*AesGcm::CreateWithOpenSsl(key), nonce, associated_data, plaintext, SIZE_MAX);
 
     const std::unique_ptr<AesGcm> cipher = GetParam()(key);
-    for (const size_t max_part_size : {size_t{20}, size_t{900}, SIZE_MAX})
+    for (const size_t max_part_size : {size_t{20}, size_t{1800}, SIZE_MAX})
       ASSERT_EQ(SealInParts(*cipher, nonce, associated_data, plaintext, max_part_size), expected);
     std::string output(expected.size(), '\0');
     cipher->StartEncryption(nonce, associated_data);
@@ -73,7 +73,7 @@ TEST_P(AesGcmTest, RejectsEveryFlippedBit) {
   constexpr size_t kAssociatedSize = 21;
   const std::unique_ptr<AesGcm> cipher = GetParam()(Randomize(AesGcm::Key()));
   const auto nonce = Randomize(AesGcm::Nonce());
-  std::string output = Randomize(std::string(555, '\0'));
+  std::string output = Randomize(std::string(1111, '\0'));
   std::string message = Randomize(std::string(kAssociatedSize, '\0'));
   message += SealInParts(*cipher, nonce, message, output, SIZE_MAX);
   const auto is_authentic = [&](std::string_view bytes) {
@@ -88,9 +88,12 @@ TEST_P(AesGcmTest, RejectsEveryFlippedBit) {
   EXPECT_TRUE(is_authentic(message));
 }
 
+constexpr std::array kImplementationNames{"Library", "Vaes256", "Vaes512"};
+
 INSTANTIATE_TEST_SUITE_P(Implementations, AesGcmTest,
-                         testing::Values(&AesGcm::Create, &CreateVaesAesGcm),
-                         [](const auto& info) { return info.index == 0 ? "Default" : "Vaes"; });
+                         testing::Values(&AesGcm::CreateWithLibrary, &CreateVaes256AesGcm,
+                                         &CreateVaes512AesGcm),
+                         [](const auto& info) { return kImplementationNames.at(info.index); });
 
 }  // namespace
 }  // namespace hivefs
