@@ -2,7 +2,7 @@
 """Measures the nodes' CPU time for each logical GB, and prints one JSON object for each row.
 
 Each row gets a new cluster with 4 hosts. Set HIVEFS_PROGRAM to measure another build.
-At the default size, a row of streams needs about 55 GB of memory, most of it in --directory.
+At the default size, a row of streams needs about 35 GB of memory, most of it in --directory.
 """
 
 import argparse
@@ -30,7 +30,7 @@ MIB = 2**20
 FILE_SIZE = 64 * MIB
 LIBRARY_SIZE = 128 * MIB
 # In a shorter run, the first touches of memory and the wait for the last file distort the figures.
-STREAM_MEBIBYTES = 2048
+STREAM_MEBIBYTES = 1024
 FILE_MEBIBYTES = 512
 BLOCK_SIZE = 4096
 WRITES_PER_FSYNC = 1024
@@ -71,12 +71,13 @@ class CostMeter:
         return sum(time.clock_gettime((~pid << 3) | 2) for pid in self.pids[role])
 
     def count_context_switches(self) -> collections.Counter[str]:
-        """Returns the count of each node thread, because a thread that exits takes its own along."""
+        """Returns a count for each thread of the nodes, because threads may exit."""
         counts: collections.Counter[str] = collections.Counter()
         for pid in self.pids["node"]:
             for path in Path(f"/proc/{pid}/task").glob("*/status"):
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    counts[str(path)] = sum(map(int, SWITCH_COUNT_PATTERN.findall(path.read_text())))
+                    values = SWITCH_COUNT_PATTERN.findall(path.read_text())
+                    counts[str(path)] = sum(map(int, values))
         return counts
 
     def count_requests(self) -> collections.Counter[str]:
@@ -113,9 +114,13 @@ def run_streams(mounts: list[Path], meter: CostMeter, size: int, *flags: str) ->
     gigabytes = (len(mounts) * size + library_size) / 1e9
     command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", "--keep", f"--size={size}"]
     command += ["--pregenerate", f"--file-size={FILE_SIZE}", *flags, *map(str, mounts)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert process.stdout is not None
+    with contextlib.ExitStack() as stack:
+        # The meter starts first, because it would miss the writes while it reads its counters.
         with meter.measure_cost(gigabytes) as write_cost:
+            process = stack.enter_context(
+                subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            )
+            assert process.stdout is not None
             process.stdout.readline()
         with meter.measure_cost(gigabytes) as read_cost:
             output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
@@ -221,9 +226,9 @@ def run_row(row: str, arguments: argparse.Namespace) -> Report:
             "binaries": measure_binaries,
             "overwrites": measure_overwrites,
         }.get(row, measure_streams)
-        default_mebibytes = FILE_MEBIBYTES if row in ("binaries", "overwrites") else STREAM_MEBIBYTES
-        size = (arguments.mebibytes or default_mebibytes) * MIB
-        return measure(cluster, CostMeter(cluster, arguments.requests), size)
+        is_one_file = row in ("binaries", "overwrites")
+        mebibytes = arguments.mebibytes or (FILE_MEBIBYTES if is_one_file else STREAM_MEBIBYTES)
+        return measure(cluster, CostMeter(cluster, arguments.requests), mebibytes * MIB)
 
 
 def main() -> None:
