@@ -26,6 +26,7 @@ class ChunkShard final : public StateMachine {
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command,
                                  BufferList attachment) override;
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
+  bool IsNodeNearlyFull(NodeId node) override { return context_.node.space.IsNodeNearlyFull(node); }
   void StartLeading() override;
   void StopLeading() override {
     leader_scope_.CancelAll();

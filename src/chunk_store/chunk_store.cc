@@ -129,6 +129,10 @@ class ChunkStoreImpl final : public ChunkStore {
 
   void SetUploadProbeRound(uint64_t round) override { node_.upload_credits.SetProbeRound(round); }
 
+  void SetUploadRate(std::optional<uint64_t> cost_per_second) override {
+    node_.upload_limiter.SetRate(cost_per_second, GetTime());
+  }
+
   std::vector<NodeId> ListDelayingMembers() const override {
     return node_.member_delays.ListDelayingMembers(GetTime());
   }

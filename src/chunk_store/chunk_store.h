@@ -68,6 +68,8 @@ class ChunkStore {
 
   // See SyncNodeRequest::upload_probe_round.
   virtual void SetUploadProbeRound(uint64_t round) = 0;
+  // See SyncNodeRequest::upload_cost_per_second.
+  virtual void SetUploadRate(std::optional<uint64_t> cost_per_second) = 0;
   // See MemberDelays.
   virtual std::vector<NodeId> ListDelayingMembers() const = 0;
   virtual Task<ChunkNodeStatistics> GetStatistics() = 0;

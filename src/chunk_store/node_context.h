@@ -14,6 +14,7 @@
 #include "chunk_store/space_monitor.h"
 #include "chunk_store/table/run_directory.h"
 #include "chunk_store/transfer_credits.h"
+#include "chunk_store/upload_rate_limiter.h"
 
 namespace hivefs {
 
@@ -74,6 +75,9 @@ class ChunkNodeContext {
   SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};
   MemberDelays member_delays;
+  UploadRateLimiter upload_limiter;
+  // True while a shard converts its whole copies beside uploads.
+  std::atomic<bool> has_paced_conversion = false;
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
   RepairOrder repair_order;
   // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.

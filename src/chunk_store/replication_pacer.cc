@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "protocol/upload_cost.h"
 
 namespace hivefs {
 namespace {
 
-// Stands for the CPU time of a chunk besides its bytes.
-constexpr uint64_t kChunkCostBytes = 8 * kKiB;
 // However slow a follower is, entries pass at these fractions of the recent and of the peak rate.
 constexpr uint64_t kRecentRateDivisor = 2;
 constexpr uint64_t kPeakRateDivisor = 8;
@@ -35,7 +34,7 @@ Task<> ReplicationPacer::AdmitEntry(uint64_t byte_count, uint64_t chunk_count) {
     }
     co_await SleepFor(kPollInterval);
   }
-  last_cost_ = byte_count + (chunk_count * kChunkCostBytes);
+  last_cost_ = GetUploadCost(byte_count, chunk_count);
   last_admission_time_ = GetTime();
   cost_per_second_.AddTerm(last_cost_, last_admission_time_);
   peak_cost_per_second_.RaiseSum(cost_per_second_.GetSum(last_admission_time_),

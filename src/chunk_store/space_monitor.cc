@@ -75,6 +75,11 @@ bool SpaceMonitor::AllowsConversion(ShardId shard) {
   });
 }
 
+bool SpaceMonitor::IsNodeNearlyFull(NodeId node) {
+  const NodeStatus status = statuses_.GetStatus(node);
+  return status.space && IsNearlyFull(*status.space);
+}
+
 Task<NodeStatus> SpaceMonitor::WaitForReport(NodeId node, NodeStatus status, bool is_upload) {
   const TimePoint update_time = status.update_time;
   for (TimePoint deadline = status.request_time.value_or(GetTime()) + kMaxReportWait;;

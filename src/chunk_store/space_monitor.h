@@ -19,6 +19,8 @@ class SpaceMonitor {
   Task<SpaceLevel> CheckSpace(ShardId shard, uint64_t upload_bytes);
   // True if the cached report of each node of `shard` satisfies HasSpaceForConversion.
   bool AllowsConversion(ShardId shard);
+  // By the cached report.
+  bool IsNodeNearlyFull(NodeId node);
 
  private:
   Task<NodeStatus> WaitForReport(NodeId node, NodeStatus status, bool is_upload);

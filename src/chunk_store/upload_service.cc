@@ -339,6 +339,7 @@ Task<Status> ChunkUploadService::CommitBatch(StoreChunksCommand command, BufferL
   while (!shard_.is_coded && shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
     co_await SleepFor(kUnwritablePollInterval);
   }
+  co_await shard_.node.upload_limiter.AdmitBatch(command, shard_.node.upload_credits.GetMeanWait());
   if (!shard_.is_coded) co_await pacer_.AdmitEntry(GetTotalSize(chunk_bytes), chunk_bytes.size());
   // No StoreChunksCommand may follow an IndexRecordsCommand, so no wait follows this check.
   HIVEFS_CO_TRY(shard_.CheckMapHasCode());

@@ -82,7 +82,7 @@ class Balancer {
       for (const NodeId target : nodes_) {
         if (placer_.GetHolderLoad(target) >= best_load) break;
         const double load = placer_.GetHolderLoad(target, prefix_count);
-        if (load > max_load || load >= best_load ||
+        if (load > max_load || load >= best_load || placer_.IsSlowTarget(target) ||
             !placer_.CanSucceedHolder(*shard, source, target) ||
             !placer_.HasSpaceToBalance(*shard, source, target))
           continue;

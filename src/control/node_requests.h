@@ -85,6 +85,9 @@ struct SyncNodeRequest {
   Extension<bool> are_shards_founded;
   // When it changes, all nodes measure the latency of their uploads together. See UploadWindow.
   Extension<uint64_t> upload_probe_round;
+  // Present while some node owes over half of the copies that it may: the GetUploadCost that the
+  // receiver may commit in a second, or UINT64_MAX for no limit. See CopyDebts.
+  Extension<uint64_t> upload_cost_per_second;
 };
 
 struct MoveLeaderRequest {

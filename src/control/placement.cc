@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/balancer.h"
+#include "control/slow_node_relief.h"
 #include "control/split_planner.h"
 #include "node_status/pool_space.h"
 #include "protocol/voter_roles.h"
@@ -64,10 +65,7 @@ ShardMap EvacuateNodes(ShardMap map, const PlacementConditions& conditions) {
     Placer placer(map, shards, ListCandidates(map, conditions), conditions);
     EvacuateShards(map, shards, conditions, placer);
     if (!map.IsChunkShard(shards.front().id)) continue;
-    for (ShardInfo& shard : shards) {
-      if (!conditions.available_shards.contains(shard.id)) continue;
-      for (const NodeId node : conditions.long_slow_nodes) placer.RelieveSlowMember(shard, node);
-    }
+    ApplyPrefixLimits(map, shards, conditions, placer);
     for (const bool is_repairing : {true, false}) {
       for (ShardInfo& shard : shards) {
         if (conditions.available_shards.contains(shard.id))

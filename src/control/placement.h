@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -10,13 +11,17 @@
 
 namespace hivefs {
 
+// For some nodes, the largest number of hash prefixes whose chunks each should hold.
+using PrefixLimits = std::map<NodeId, uint32_t>;
+
 // What the control leader has observed.
 struct PlacementConditions {
   std::set<NodeId> live_nodes;
   std::set<NodeId> dead_nodes;  // A node that is silent only briefly is in neither set.
   // These have no space for metadata, and receive no replica. `space` limits the holders of chunks.
   std::set<NodeId> low_first_disk_nodes;
-  std::set<NodeId> long_slow_nodes;     // See LongSlowNodes. They receive no chunk replica.
+  PrefixLimits long_slow_nodes;         // See LongSlowNodes.
+  std::set<NodeId> marked_nodes;        // As slow. Moves that only balance wait for them.
   std::set<ShardId> available_shards;   // Those with a leader; only these can change membership.
   bool has_growing_shards = false;      // See CountGrowingShards.
   std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.
@@ -30,11 +35,11 @@ struct PlacementConditions {
   std::set<NodeId> splitting_nodes;
 };
 
-// Returns `map` with the next moves started: replicas leave dead, removing and full nodes, and if
-// there is nothing else to do, they spread over racks and nodes, and then each shard gets the
-// number of voters that suits the live nodes. A shard with no fault of its own regains its extra
-// voters in any case. A stopping node keeps its replicas in the shards that have no other fault. A
-// chunk shard moves only to a node with space for it. The version is unchanged.
+// Returns `map` with the next moves started: replicas leave dead, removing, slow and full nodes,
+// and if there is nothing else to do, they spread over racks and nodes, and then each shard gets
+// the number of voters that suits the live nodes. A shard with no fault of its own regains its
+// extra voters in any case. A stopping node keeps its replicas in the shards that have no other
+// fault. A chunk shard moves only to a node with space for it. The version is unchanged.
 ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
 // Returns `map` once all replicas that can leave dead, removing and full nodes have done so.
 ShardMap PredictEvacuation(ShardMap map, const PlacementConditions& conditions);

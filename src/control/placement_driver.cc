@@ -203,6 +203,7 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   stop_marks_.BeginPoll();
   reports_ = co_await PollNodes();
+  debts_.RecordRound(*router_.GetShardMap(), reports_, long_slow_nodes_.nodes(), GetTime());
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   const size_t chunk_shard_count = router_.GetShardMap()->chunk_shards.size();
   HIVEFS_CO_TRY(co_await AdoptReportedSplits());
@@ -301,7 +302,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
         return !report.second.IsFirstDiskLow() && space.HasSpaceForAnyShard(report.first);
       });
   const SplitTriggers triggers = GetSplitTriggers(map, space, shard_split_bytes_);
-  if (long_slow_nodes_.UpdateNodes(map, GetTime())) settled_map_version_ = 0;
+  if (long_slow_nodes_.UpdateNodes(map, debts_, GetTime())) settled_map_version_ = 0;
   if (std::exchange(split_triggers_, triggers) != triggers) settled_map_version_ = 0;
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
       settled_map_version_ == map.version && blocked_moves_.empty()) {
@@ -310,7 +311,10 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   settled_map_version_ = 0;
   const ShardMap previous_map = map;
   FinishMoves(map);
-  const PlacementConditions conditions = GetConditions(map, dead_node_timeout_);
+  PlacementConditions conditions = GetConditions(map, dead_node_timeout_);
+  for (const NodeInfo& node : map.nodes) {
+    if (node.is_slow) conditions.marked_nodes.insert(node.id);
+  }
   map = PlanReplicaMoves(map, conditions);
   PostponeMovesToOutdatedNodes(previous_map, reports_, map);
   const std::vector<ShardId> due_splits = ListDueSplits(map, conditions);
@@ -349,17 +353,21 @@ Task<> PlacementDriver::PublishSlowMarks() {
   MoveLeaders(*map, PlanMovesFromSlowNodes(*map, reports_, slow_nodes_.ListSuspectedNodes()));
 }
 
-SyncNodeRequest PlacementDriver::MakeSyncRequest(uint64_t map_version) const {
-  return {.map_version = map_version,
+SyncNodeRequest PlacementDriver::MakeSyncRequest(const ShardMap& map, NodeId node) const {
+  const auto report = reports_.find(node);
+  return {.map_version = map.version,
           .are_shards_founded = state_.gc_progress().finished_epoch > 0,
-          .upload_probe_round = GetTime().time_since_epoch() / kUploadProbePeriod};
+          .upload_probe_round = GetTime().time_since_epoch() / kUploadProbePeriod,
+          .upload_cost_per_second =
+              report != reports_.end() ? debts_.GetUploadRate(map, report->second) : std::nullopt};
 }
 
 void PlacementDriver::SendMapToNodes(const ShardMap& map) {
-  SyncNodeRequest request = MakeSyncRequest(map.version);
-  request.map = map;
-  for (const NodeInfo& node : map.nodes)
+  for (const NodeInfo& node : map.nodes) {
+    SyncNodeRequest request = MakeSyncRequest(map, node.id);
+    request.map = map;
     router_.GetEndpoint().Send(node.address, ShardId{}, request);
+  }
 }
 
 void PlacementDriver::MarkSlowNodes(ShardMap& map) const {
@@ -387,7 +395,7 @@ Task<NodeReports> PlacementDriver::PollNodes() {
   const auto map = router_.GetShardMap();
   std::vector<Task<Result<NodeReport>>> calls;
   for (const NodeInfo& node : map->nodes) {
-    SyncNodeRequest request = MakeSyncRequest(map->version);
+    SyncNodeRequest request = MakeSyncRequest(*map, node.id);
     const auto report = reports_.find(node.id);
     if (report == reports_.end() || report->second.map_version != map->version) request.map = *map;
     calls.push_back(

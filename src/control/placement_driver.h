@@ -59,7 +59,7 @@ class PlacementDriver {
   void MarkLostNodes(ShardMap& map) const;
   void MarkSlowNodes(ShardMap& map) const;
   Task<> PublishSlowMarks();
-  SyncNodeRequest MakeSyncRequest(uint64_t map_version) const;
+  SyncNodeRequest MakeSyncRequest(const ShardMap& map, NodeId node) const;
   void SendMapToNodes(const ShardMap& map);
   void MoveLeaders(const ShardMap& map, const std::vector<LeaderMove>& moves);
 
@@ -69,6 +69,7 @@ class PlacementDriver {
   const Duration dead_node_timeout_;
   const uint64_t shard_split_bytes_;
   StopMarks stop_marks_;
+  CopyDebts debts_;
   LongSlowNodes long_slow_nodes_{dead_node_timeout_};
   CapacityTracker capacities_;
   LeaderBalancer leaders_;

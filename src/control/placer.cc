@@ -62,8 +62,10 @@ Placer::Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId
       max_base_count_per_rack_(shards.front().positions ? map.erasure_code->parity_count : 1),
       is_weighted_(map.IsChunkShard(shards.front().id)),
       space_(conditions.space) {
-  if (shards.front().positions)
-    excluded_targets_.insert(conditions.long_slow_nodes.begin(), conditions.long_slow_nodes.end());
+  if (map.IsChunkShard(shards.front().id)) {
+    long_slow_nodes_ = conditions.long_slow_nodes;
+    marked_nodes_ = conditions.marked_nodes;
+  }
   std::map<std::string, NodeId> first_nodes;
   for (const NodeInfo& node : map.nodes) {
     racks_[node.id] =
@@ -139,8 +141,10 @@ void Placer::RemoveRackDependentVoters(ShardInfo& shard) {
 }
 
 void Placer::UndoSubstitution(ShardInfo& shard) {
-  if (shard.substitute_node && candidates_.contains(shard.leaving_nodes.front()))
-    MoveReplica(shard, shard.substitute_node, shard.leaving_nodes.front());
+  if (!shard.substitute_node) return;
+  const NodeId node = shard.leaving_nodes.front();
+  if (candidates_.contains(node) && !long_slow_nodes_.contains(node))
+    MoveReplica(shard, shard.substitute_node, node);
 }
 
 void Placer::RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
@@ -156,12 +160,15 @@ void Placer::RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
   }
 }
 
-void Placer::RelieveSlowMember(ShardInfo& shard, NodeId source) {
-  if (!Contains(shard.nodes, source) || !shard.leaving_nodes.empty() || !HasOnlyCandidates(shard))
-    return;
+NodeId Placer::RelieveSlowMember(ShardInfo& shard, NodeId source) {
+  if (!Contains(shard.nodes, source) || !HasOnlyCandidates(shard)) return {};
   const size_t index = FindVoterIndex(shard, source);
   const NodeId target = SelectNode(shard, index);
-  if (target && !WorsensRacks(shard, index, target)) MoveReplica(shard, source, target);
+  if (!target || IsSlowTarget(target) || WorsensRacks(shard, index, target)) return {};
+  const bool is_only_move = shard.leaving_nodes.empty();
+  MoveReplica(shard, source, target);
+  if (IsBaseIndex(index) && is_only_move) shard.substitute_node = target;
+  return target;
 }
 
 bool Placer::StartRebalanceMove(bool only_for_racks) {
@@ -182,8 +189,9 @@ bool Placer::StartRebalanceMove(bool only_for_racks) {
       if (std::tuple(rack_cost, max_count_gain, true) <= best_gain) continue;
       const NodeId target = SelectNode(shard, index);
       if (!target || HasMoveLimit(target)) continue;
-      const int64_t count_gain =
-          ignores_counts ? 0 : GetVoterCount(source, index) - GetVoterCount(target, index);
+      const int64_t count_gain = ignores_counts || IsSlowTarget(target)
+                                     ? 0
+                                     : GetVoterCount(source, index) - GetVoterCount(target, index);
       // A target that is an extra voter would need a successor of its own.
       const std::tuple gain{rack_cost - GetRackCost(shard, index, target), count_gain,
                             !Contains(shard.nodes, target)};
@@ -320,7 +328,7 @@ void Placer::CountReplicas(const ShardInfo& shard, int64_t increment) {
 NodeId Placer::SelectNode(const ShardInfo& shard, size_t index, double margin) {
   const NodeId replaced = GetVoter(shard, index);
   const auto peers = IsBaseIndex(index) ? GetBaseVoters(map_, shard) : std::span(shard.nodes);
-  std::vector<std::tuple<int64_t, bool, int64_t, double, int64_t, NodeId>> costs;
+  std::vector<std::tuple<int64_t, bool, int64_t, bool, double, int64_t, NodeId>> costs;
   for (const NodeId node : candidates_) {
     if (Contains(peers, node) || excluded_targets_.contains(node) ||
         (IsBaseIndex(index) ? !space_.HasSpace(node, shard.id, margin)
@@ -335,7 +343,8 @@ NodeId Placer::SelectNode(const ShardInfo& shard, size_t index, double margin) {
                             ? GetHolderLoad(node, shard.range_end - shard.range_begin)
                             : static_cast<double>(GetVoterCount(node, index));
     costs.emplace_back(GetRackCost(shard, index, node), WouldHoldersShareRack(shard, index, node),
-                       CountExcessVoters(shard, rack_node, replaced), load, shared_count, node);
+                       CountExcessVoters(shard, rack_node, replaced), IsSlowTarget(node), load,
+                       shared_count, node);
   }
   return costs.empty() ? NodeId{} : std::get<NodeId>(std::ranges::min(costs));
 }

@@ -34,8 +34,9 @@ class Placer {
   // `is_repairing` selects the replicas that lack chunks. Only these may add to a rack, because a
   // missing copy is worse than one in a shared rack.
   void RelieveOverfullHolder(ShardInfo& shard, bool is_repairing);
-  // Moves the replica of `source`, if `shard` has no other fault and that worsens no rack.
-  void RelieveSlowMember(ShardInfo& shard, NodeId source);
+  // Moves the replica of `source`, if all voters can take part and that worsens no rack. The move
+  // is undone if `source` recovers first. Returns the target, or 0.
+  NodeId RelieveSlowMember(ShardInfo& shard, NodeId source);
   // Starts the move that best separates the replicas of a rack, or else best evens out the counts
   // of replicas. The holders of a weighted placement are left to the balancer. Returns false if no
   // move helps.
@@ -45,6 +46,11 @@ class Placer {
   // True if these are chunk shards, and the map has the capacity of every candidate.
   bool is_weighted() const { return is_weighted_; }
   const std::set<NodeId>& candidates() const { return candidates_; }
+  // Such a node receives a replica only for the sake of the racks, or if no other node can.
+  bool IsSlowTarget(NodeId node) const {
+    return long_slow_nodes_.contains(node) || marked_nodes_.contains(node);
+  }
+  double GetFreeFraction(NodeId node) const { return space_.GetFreeFraction(node); }
   // The number of hash prefixes that the candidate `node` holds, plus `added_prefix_count`, for
   // each byte that it can store. It requires is_weighted().
   double GetHolderLoad(NodeId node, int64_t added_prefix_count = 0) const;
@@ -84,6 +90,8 @@ class Placer {
   const std::span<ShardInfo> shards_;
   const std::set<NodeId> candidates_;
   std::set<NodeId> excluded_targets_;  // These keep their replicas, but receive none.
+  PrefixLimits long_slow_nodes_;
+  std::set<NodeId> marked_nodes_;
   const uint32_t max_move_count_;
   const size_t voter_count_;
   const size_t max_base_count_;

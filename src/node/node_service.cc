@@ -104,6 +104,7 @@ Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   if (request.map) router.UpdateShardMap(*std::move(request.map));
   if (request.upload_probe_round)
     components_.chunk_store->SetUploadProbeRound(*request.upload_probe_round);
+  components_.chunk_store->SetUploadRate(request.upload_cost_per_second);
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {
     reconciler_.ConfirmShardMap(report.replicas);

@@ -58,6 +58,8 @@ class RaftCoreContext {
   virtual bool IsIndexOnlyVoter(NodeId node) = 0;
   // See RaftPeerDelays. A late voter is omitted if an index-only one can take its attachments.
   virtual bool IsNodeLate(NodeId /*node*/) { return false; }
+  // See StateMachine::IsNodeNearlyFull.
+  virtual bool IsNodeNearlyFull(NodeId /*node*/) { return false; }
   virtual void RecordAttachmentAnswer(Duration /*latency*/) {}
   virtual void RecordPendingAttachment(NodeId /*node*/, Duration /*age*/) {}
   virtual RaftPlacement GetPlacement() = 0;

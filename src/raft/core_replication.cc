@@ -137,15 +137,20 @@ uint64_t RaftCore::GetSendLimit(NodeId node, Progress& progress) {
 void RaftCore::UpdateOmissions() {
   // Sorted by the order in which the followers are needed. A rotation that differs for each
   // leadership breaks ties, so that all index-only voters share the bytes of an omitted node.
-  absl::InlinedVector<std::tuple<bool, bool, bool, uint64_t, NodeId>, kUsualFollowerCount> omitted;
+  absl::InlinedVector<std::tuple<bool, bool, bool, bool, uint64_t, NodeId>, kUsualFollowerCount>
+      omitted;
   for (uint64_t position = role_round_; auto& [node, progress] : followers_) {
     const bool is_slow = context_.IsNodeSlow(node);
     const bool is_index_only = context_.IsIndexOnlyVoter(node);
     const bool is_late = UpdateLateness(node, progress);
     progress.is_omitted = is_slow || is_late || is_index_only;
     if (progress.is_omitted == true)
-      omitted.emplace_back(is_slow, is_late, is_index_only, ++position % followers_.size(), node);
+      omitted.push_back(
+          {is_slow, is_late, is_index_only, false, ++position % followers_.size(), node});
   }
+  if (CanCommitWithoutOmitted()) return;
+  for (auto& [is_slow, is_late, is_index_only, is_nearly_full, position, node] : omitted)
+    is_nearly_full = is_index_only && context_.IsNodeNearlyFull(node);
   std::ranges::sort(omitted);
   for (const auto& follower : omitted) {
     if (CanCommitWithoutOmitted()) break;

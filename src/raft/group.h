@@ -87,6 +87,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   }
   bool IsIndexOnlyVoter(NodeId node) override;
   bool IsNodeLate(NodeId node) override;
+  bool IsNodeNearlyFull(NodeId node) override {
+    return state_machine_ && state_machine_->IsNodeNearlyFull(node);
+  }
   void RecordAttachmentAnswer(Duration latency) override { services_.delays.RecordAnswer(latency); }
   void RecordPendingAttachment(NodeId node, Duration age) override {
     services_.delays.RecordPendingRequest(node, age, GetTime());

@@ -135,6 +135,8 @@ class StateMachine {
   virtual Task<Result<BufferList>> LoadAttachment(uint64_t /*log_index*/, Buffer /*command*/) {
     co_return MakeError(ErrorCode::kNotFound, "the state machine stores no attachments");
   }
+  // Such an index-only voter receives attachments only if no other one can.
+  virtual bool IsNodeNearlyFull(NodeId /*node*/) { return false; }
 
   // This replica leads, and has applied all entries of earlier terms.
   virtual void StartLeading() = 0;

@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kConversionScanCount = 2048;
 constexpr uint64_t kConversionBatchBytes = 2 * kMiB;
+// A member with a queue of conversions is late for uploads, which then get whole copies too. So
+// beside uploads a node converts one shard at a time, in batches that take about this long.
+constexpr Duration kSlowConversionBatchDuration = 200ms;
+constexpr uint64_t kMinConversionBatchBytes = 128 * kKiB;
 constexpr Duration kConversionReadTimeout = 20s;
 // A pass scans the whole index, so the pause after it is a multiple of its duration, in limits.
 constexpr int kConversionPauseFactor = 10;
@@ -25,16 +29,33 @@ uint64_t ChunkConverter::GetUnconvertedCount() const {
   return shard_.index.GetSummary().GetCodingSummary().unconverted_count;
 }
 
+// A slow mark outlasts its cause, and repair also uses a slow node when it is urgent. Once whole
+// copies limit the uploads, a marked member must store fragments at its own rate.
+bool ChunkConverter::AcceptsMarkedMembers() const {
+  return urgent_pass_count_ > 0 || shard_.node.upload_limiter.HasRate(GetTime());
+}
+
 Task<> ChunkConverter::ConvertInBackground() {
   // The target of a move repairs first, since whole copies already have their full redundancy.
-  if (GetUnconvertedCount() == 0 || !members_.AreAllUsable(/*accepts_marked_members=*/false) ||
-      GetTime() < next_pass_time_ || !shard_.GetShardInfo().leaving_nodes.empty()) {
+  if (GetUnconvertedCount() == 0 || GetTime() < next_pass_time_ ||
+      !shard_.GetShardInfo().leaving_nodes.empty()) {
     co_return;
   }
+  if (!members_.AreAllUsable(AcceptsMarkedMembers())) co_return;
+  std::atomic<bool>& is_converting = shard_.node.has_paced_conversion;
+  if (shard_.node.upload_limiter.HasRecentBatch(GetTime()) || AcceptsMarkedMembers()) {
+    if (is_converting.exchange(true)) co_return;
+    paced_batch_bytes_ = kMinConversionBatchBytes;
+  }
+  const absl::Cleanup end_pass = [&] {
+    if (std::exchange(paced_batch_bytes_, std::nullopt)) is_converting = false;
+  };
   const TimePoint start_time = GetTime();
   const Status status = co_await RunPass(background_cursor_);
   // A pass that has failed continues at its cursor, and so repeats no scan.
-  const Duration pause = status.ok() ? kConversionPauseFactor * (GetTime() - start_time) : 0s;
+  const Duration pause = status.ok() && !AcceptsMarkedMembers()
+                             ? kConversionPauseFactor * (GetTime() - start_time)
+                             : 0s;
   next_pass_time_ = GetTime() + std::clamp(pause, kMinConversionPause, kMaxConversionPause);
 }
 
@@ -62,9 +83,14 @@ Task<Status> ChunkConverter::RunPass(std::optional<ChunkHash>& cursor) {
       if (!NeedsConversion(entry) || entry.condemned_epoch != 0) continue;
       hashes.push_back(hash);
       byte_count += entry.layout ? entry.layout->encoding.stored_size : entry.size;
-      if (byte_count < kConversionBatchBytes) continue;
+      if (byte_count < paced_batch_bytes_.value_or(kConversionBatchBytes)) continue;
+      const TimePoint start_time = GetTime();
       HIVEFS_CO_TRY(co_await ConvertChunks(std::exchange(hashes, {})));
       byte_count = 0;
+      if (!paced_batch_bytes_) continue;
+      const bool is_quick = GetTime() - start_time < kSlowConversionBatchDuration;
+      paced_batch_bytes_ = std::clamp(is_quick ? *paced_batch_bytes_ * 2 : *paced_batch_bytes_ / 2,
+                                      kMinConversionBatchBytes, kConversionBatchBytes);
     }
     if (!hashes.empty()) HIVEFS_CO_TRY(co_await ConvertChunks(std::move(hashes)));
     if (entries.size() < kConversionScanCount) break;
@@ -76,8 +102,7 @@ Task<Status> ChunkConverter::RunPass(std::optional<ChunkHash>& cursor) {
 }
 
 Task<Status> ChunkConverter::ConvertChunks(std::vector<ChunkHash> hashes) {
-  // A slow mark outlasts its cause, and repair also uses a slow node when it is urgent.
-  if (!members_.AreAllUsable(/*accepts_marked_members=*/urgent_pass_count_ > 0)) {
+  if (!members_.AreAllUsable(AcceptsMarkedMembers())) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "{} chunks keep whole copies while a member is silent or unwritable",
                         GetUnconvertedCount());

@@ -25,6 +25,7 @@ class ChunkConverter {
 
  private:
   uint64_t GetUnconvertedCount() const;
+  bool AcceptsMarkedMembers() const;
   // Converts the chunks after `cursor`. It advances `cursor`, and resets it at the end.
   Task<Status> RunPass(std::optional<ChunkHash>& cursor);
   Task<Status> ConvertChunks(std::vector<ChunkHash> hashes);
@@ -38,6 +39,7 @@ class ChunkConverter {
   int urgent_pass_count_ = 0;
   std::optional<ChunkHash> background_cursor_;
   TimePoint next_pass_time_;
+  std::optional<uint64_t> paced_batch_bytes_;  // During a background pass beside uploads.
 };
 
 }  // namespace hivefs

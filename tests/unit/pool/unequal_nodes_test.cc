@@ -95,7 +95,7 @@ TEST_F(WeakNodeTest, ASlowProcessorIsMarkedAndOneExtraVoterTakesItsCopies) {
   ExpectSettledPool();
 }
 
-TEST_F(WeakNodeTest, AMarkedNodeIsExpectedToQueueRepairsWithoutSlowingTheWriters) {
+TEST_F(WeakNodeTest, AMarkedNodeQueuesRepairsAtFirstWithoutSlowingTheWriters) {
   simulator_.fabric().LimitTransferRate(weak_node_.name(), kMiB);
   simulator_.RunFor(8s);
   ASSERT_TRUE(IsMarkedSlow());
