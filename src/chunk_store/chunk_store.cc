@@ -137,6 +137,10 @@ class ChunkStoreImpl final : public ChunkStore {
     return node_.member_delays.ListDelayingMembers(GetTime());
   }
 
+  uint64_t CountTransferredBytes() override {
+    return node_.containers.GetAppendedBytes() + node_.GetCounters().read_bytes;
+  }
+
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });

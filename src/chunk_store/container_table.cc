@@ -259,6 +259,11 @@ uint64_t ContainerTable::GetTotalBytes() const {
   return SumWorkingDiskBytes();
 }
 
+uint64_t ContainerTable::GetAppendedBytes() const {
+  const MutexLock lock(mutex_);
+  return appended_bytes_;
+}
+
 uint64_t ContainerTable::SumWorkingDiskBytes() const {
   uint64_t byte_count = 0;
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
@@ -313,6 +318,7 @@ void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is
   const MutexLock lock(mutex_);
   Container& container = containers_.at(id);
   container.size += added_bytes;
+  if (is_new) appended_bytes_ += added_bytes;
   disk_bytes_[container.disk_index] += added_bytes;
   if (std::optional<DiskSpace>& space = disk_spaces_[container.disk_index]; space && is_new) {
     space->available_bytes = SubtractOrZero(space->available_bytes, added_bytes);

@@ -62,6 +62,8 @@ class ContainerTable {
   uint64_t GetFirstDiskExcess(uint64_t container_bytes) const;
   // The sizes of the containers on the working disks.
   uint64_t GetTotalBytes() const;
+  // Since the start of the process.
+  uint64_t GetAppendedBytes() const;
   // Records the outcome of an append that has tried each working disk.
   void RecordAppend(bool has_failed);
   // The working disks, if appends keep failing on all of them.
@@ -132,6 +134,7 @@ class ContainerTable {
   std::deque<ContainerId> open_files_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
   // The sizes of each disk's containers.
   std::vector<uint64_t> disk_bytes_ ABSL_GUARDED_BY(mutex_);
+  uint64_t appended_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // The first and the last of the appends that have failed in a row.
   std::optional<std::pair<TimePoint, TimePoint>> append_failure_times_ ABSL_GUARDED_BY(mutex_);
   uint64_t store_workspace_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

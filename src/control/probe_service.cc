@@ -1,5 +1,7 @@
 #include "control/probe_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "async/wait.h"
 #include "chunking/hash.h"
 
@@ -7,6 +9,7 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kStallTimerInterval = 100ms;
+constexpr Duration kChunkRateWindow = 800ms;
 // A larger probe file is truncated after the write.
 constexpr uint64_t kMaxRetainedProbeBytes = 16 * kKiB;
 
@@ -38,11 +41,13 @@ Task<Status> WriteProbeFile(Disk& disk, std::string directory, Buffer bytes) {
 
 ProbeService::ProbeService(Environment& environment, ShardRouter& router,
                            std::function<std::vector<std::string>()> list_directories,
-                           std::function<std::vector<NodeId>()> list_delaying_nodes)
+                           std::function<std::vector<NodeId>()> list_delaying_nodes,
+                           std::function<uint64_t()> count_chunk_bytes)
     : environment_(environment),
       router_(router),
       list_directories_(std::move(list_directories)),
-      list_delaying_nodes_(std::move(list_delaying_nodes)) {
+      list_delaying_nodes_(std::move(list_delaying_nodes)),
+      count_chunk_bytes_(std::move(count_chunk_bytes)) {
   RpcEndpoint& endpoint = router.GetEndpoint();
   registrations_.push_back(
       endpoint.Serve<ProbeRequest>(ShardId{}, std::bind_front(&ProbeService::HandleProbe, this)));
@@ -53,6 +58,11 @@ ProbeService::ProbeService(Environment& environment, ShardRouter& router,
 
 Task<Result<Buffer>> ProbeService::HandleProbe(const Identity& /*caller*/, ProbeRequest request) {
   HIVEFS_CO_TRY(CheckProbeSize(request.bytes.size()));
+  ++incoming_probe_count_;
+  const absl::Cleanup end_probe = [this] {
+    --incoming_probe_count_;
+    probe_ended_.NotifyAll();
+  };
   std::vector<Future<>> turns;
   for (EventLoop* loop : environment_.GetLoops()) {
     const Promise<> turn;
@@ -78,6 +88,7 @@ Task<Result<ProbePeersReply>> ProbeService::HandleProbePeers(const Identity& /*c
   HIVEFS_CO_TRY(CheckProbeSize(request.byte_count));
   const Buffer bytes = Buffer::FromString(std::string(request.byte_count, 'p'));
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  const TimePoint deadline = GetTime() + kProbeTimeout;
   ProbePeersReply reply;
   std::vector<Task<>> probes;
   for (const NodeId target : request.targets) {
@@ -85,9 +96,21 @@ Task<Result<ProbePeersReply>> ProbeService::HandleProbePeers(const Identity& /*c
       probes.push_back(MeasureLatency(*node, bytes, reply));
   }
   co_await AwaitAll(std::move(probes));
+  // The stall and the chunk rate must cover the time that this node's own probes took.
+  while (incoming_probe_count_ > 0 && co_await AwaitUntil(deadline, probe_ended_.Wait())) {
+  }
   reply.stall_us = std::exchange(longest_stall_, {}) / 1us;
   if (auto nodes = list_delaying_nodes_(); !nodes.empty()) reply.delaying_nodes = std::move(nodes);
+  reply.chunk_bytes_per_second = UpdateChunkRate();
   co_return reply;
+}
+
+uint64_t ProbeService::UpdateChunkRate() {
+  const auto [now, byte_count] = chunk_byte_counts_.emplace_back(GetTime(), count_chunk_bytes_());
+  while (chunk_byte_counts_.size() > 1 && chunk_byte_counts_[1].first + kChunkRateWindow <= now)
+    chunk_byte_counts_.pop_front();
+  const auto [start_time, start_count] = chunk_byte_counts_.front();
+  return (byte_count - start_count) * 1000 / (std::max(now - start_time, kChunkRateWindow) / 1ms);
 }
 
 Task<> ProbeService::MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply) {
@@ -120,6 +143,7 @@ Task<> ProbeService::MeasureStalls() {
                                Duration(GenerateRandom() % kStallTimerInterval.count());
     co_await SleepUntil(due_time);
     longest_stall_ = std::max(longest_stall_, GetTime() - due_time);
+    UpdateChunkRate();
   }
 }
 

@@ -2,6 +2,7 @@
 
 // A node's part in the detection of slow nodes. Requests go to the node itself (ShardId 0).
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -32,6 +33,8 @@ struct ProbePeersReply {
   uint64_t stall_us = 0;  // The longest delay of this node's own timer since the previous request.
   // The nodes for which this node's uploads wait: see RaftPeerDelays and MemberDelays.
   Extension<std::vector<NodeId>> delaying_nodes;
+  // The chunk bytes that this node has stored or served, over about the last second.
+  Extension<uint64_t> chunk_bytes_per_second;
 };
 
 // Sends one ProbeRequest to each of `targets`, concurrently.
@@ -49,7 +52,8 @@ class ProbeService {
   // `list_directories` returns one directory for each disk.
   ProbeService(Environment& environment, ShardRouter& router,
                std::function<std::vector<std::string>()> list_directories,
-               std::function<std::vector<NodeId>()> list_delaying_nodes);
+               std::function<std::vector<NodeId>()> list_delaying_nodes,
+               std::function<uint64_t()> count_chunk_bytes);
 
  private:
   Task<Result<Buffer>> HandleProbe(const Identity& caller, ProbeRequest request);
@@ -57,13 +61,18 @@ class ProbeService {
   Task<> MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply);
   Task<bool> SendProbe(NodeInfo target, Buffer bytes);
   Task<> MeasureStalls();
+  uint64_t UpdateChunkRate();
 
   Environment& environment_;
   ShardRouter& router_;
   const std::function<std::vector<std::string>()> list_directories_;
   const std::function<std::vector<NodeId>()> list_delaying_nodes_;
+  const std::function<uint64_t()> count_chunk_bytes_;
+  // Results of `count_chunk_bytes_`, oldest first. At most one is older than kChunkRateWindow.
+  std::deque<std::pair<TimePoint, uint64_t>> chunk_byte_counts_;
   std::set<NodeId> probed_nodes_;  // Each has one probe in flight, which may have timed out.
-  Notifier probe_ended_;
+  size_t incoming_probe_count_ = 0;
+  Notifier probe_ended_;  // An outgoing or an incoming one.
   Duration longest_stall_{};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
   TaskScope tasks_;

@@ -4,13 +4,16 @@
 #include <set>
 
 #include "async/task_scope.h"
+#include "base/decaying_sum.h"
 #include "control/slow_node_marks.h"
+#include "control/slow_node_throughput.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
 
 // Has the nodes probe each other, and compares the results, for as long as this node leads the
-// control group. Only probes mark a node, and no queue does (journal/decisions/220-slow-nodes.md).
+// control group. A low throughput or stalls mark a node, and no queue does
+// (journal/decisions/220-slow-nodes.md).
 class SlowNodeDetector {
  public:
   // `on_mark` runs when IsSlow has become true for a node.
@@ -22,28 +25,30 @@ class SlowNodeDetector {
 
  private:
   using NodeDurations = std::map<NodeId, Duration>;
-
-  // Consecutive probes of one node that took far longer than those of the median node.
-  struct ProbeStreak {
-    int64_t probe_count = 0;
-    Duration latency_sum{};
-  };
+  using NodeSamples = std::map<NodeId, ThroughputSample>;
 
   Task<> RunRounds();
   Task<std::map<NodeId, ProbeVerdict>> RunRound(const ShardMap& map);
+  // Returns the longest recent stall of the median node.
+  Duration UpdatePeakStalls(const std::set<NodeId>& nodes);
   // Returns true if the probes or the timer of `node` were delayed in nearly all recent rounds.
   bool RecordDelay(NodeId node, bool is_delayed);
-  // Returns the value for ProbeVerdict::blocks_uploads.
-  bool RecordProbe(NodeId node, Duration latency, Duration usual_latency);
-  // Compares `suspects` with the median node by larger probes, and updates their `verdicts`. The
-  // `strong_suspects` among them pass only with the largest probe.
-  Task<> ConfirmSuspects(const ShardMap& map, std::set<NodeId> suspects,
-                         std::set<NodeId> strong_suspects, NodeDurations routine_latencies,
-                         std::map<NodeId, ProbeVerdict>& verdicts);
+  // Returns the nodes whose throughput this round compares, from their `routine_samples`.
+  std::set<NodeId> SelectSuspects(const NodeSamples& routine_samples);
+  // Compares `suspects` with the other nodes, by larger probes if their rates need those. Returns
+  // the suspects that it has compared.
+  Task<std::set<NodeId>> CompareThroughputs(const ShardMap& map, std::set<NodeId> suspects,
+                                            NodeSamples routine_samples);
+  void RecordComparison(const ShardMap& map, NodeId node, const ThroughputSample& sample,
+                        const ThroughputSample& reference, Duration slow_routine_latency);
+  Duration GetRecentStall(NodeId node);
   bool CanSendProbes(NodeId node) const;
-  // Returns the lowest latency that a peer has measured for each of `targets` that is up.
-  Task<NodeDurations> ProbeNodes(const ShardMap& map, const std::set<NodeId>& targets,
-                                 uint32_t byte_count);
+  // Returns the targets of each node that gets a ProbePeersRequest.
+  std::map<NodeId, std::vector<NodeId>> AssignProbers(const ShardMap& map,
+                                                      const std::set<NodeId>& targets) const;
+  // Returns a sample for each of `targets` that is up.
+  Task<NodeSamples> ProbeNodes(const ShardMap& map, const std::set<NodeId>& targets,
+                               uint32_t byte_count);
 
   ShardRouter& router_;
   const std::function<void()> on_mark_;
@@ -51,11 +56,14 @@ class SlowNodeDetector {
   std::set<NodeId> silent_nodes_;  // They did not answer their last ProbePeersRequest.
   NodeDurations timer_stalls_;     // Reported since the end of the previous round.
   NodeDurations previous_timer_stalls_;
-  // Named by a ProbePeersReply of this round, or marked ever since one has named them.
-  std::set<NodeId> delaying_nodes_;
-  std::map<NodeId, ProbeStreak> streaks_;
-  std::set<NodeId> delayed_nodes_;  // Their last routine probe was an outlier of kMinLastingDelay.
-  std::map<NodeId, TimePoint> next_confirmation_times_;
+  NodeDurations peak_timer_stalls_;         // They decay with each round.
+  std::set<NodeId> delaying_nodes_;         // Named by a ProbePeersReply of this round.
+  std::map<NodeId, uint64_t> chunk_rates_;  // See ProbePeersReply::chunk_bytes_per_second.
+  DecayingSum peak_chunk_rate_{4s};         // Of the mean node.
+  std::set<NodeId> outliers_;               // By their last routine probe.
+  std::set<NodeId> delayed_nodes_;          // They would prolong the probes that they send.
+  std::map<NodeId, NodeThroughput> throughputs_;
+  std::map<NodeId, TimePoint> next_comparison_times_;
   std::map<NodeId, int> delay_scores_;
   TaskScope tasks_;
 };

@@ -75,9 +75,11 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
     const bool stalls_repeatedly = node.has_new_stall && !verdicts.at(id).is_stall_shared &&
                                    node.stall_times.size() >= min_count &&
                                    end_time - node.stall_times.rbegin()[1] <= kMaxStallInterval;
-    if (is_persistently_slow || stalls_repeatedly) {
-      has_new_mark |=
-          MarkNode(node, end_time, is_persistently_slow, verdicts.at(id).fails_routine_probe);
+    const bool limits_pool =
+        verdicts.at(id).limits_pool && !HaveMostStalled(node.slow_start_time - kStallLookback);
+    if (is_persistently_slow || limits_pool || stalls_repeatedly) {
+      has_new_mark |= MarkNode(node, end_time, is_persistently_slow || limits_pool,
+                               verdicts.at(id).fails_routine_probe);
     } else if (verdicts.at(id).blocks_uploads &&
                !HaveMostStalled(node.slow_start_time - kStallLookback)) {
       has_new_mark |= MarkNodeEarly(node, end_time);

@@ -22,7 +22,8 @@ struct ProbeVerdict {
   bool fails_routine_probe = false;  // It is so slow that no larger probe was needed.
   bool exceeds_own_stall = false;    // That probe took much longer than the node has stalled.
   bool blocks_uploads =
-      false;  // Leaders wait for it, and several probes in a row were far too slow.
+      false;                 // Leaders wait for it, and several probes in a row were far too slow.
+  bool limits_pool = false;  // For several rounds it was busy, and its peers had much to spare.
 };
 
 // Decides from the rounds of probes which nodes are marked as slow

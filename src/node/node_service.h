@@ -37,7 +37,8 @@ class NodeService {
   uint64_t repair_bytes_per_second_ = 0;
   ProbeService probes_{components_.environment, *components_.router,
                        [this] { return components_.directories.ListUsablePaths(); },
-                       [this] { return ListDelayingNodes(); }};
+                       [this] { return ListDelayingNodes(); },
+                       [this] { return components_.chunk_store->CountTransferredBytes(); }};
   DiskService disks_{components_};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };

@@ -1,8 +1,6 @@
 """Open bugs that show only in large pools. These tests need --full-size."""
 
-import os
 import re
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,9 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.commands import HIVEFS, run_command, wait_until
-from harness.files import MIB, write_file
 from harness.known_issues import expect_known_issue
-from harness.threads import repeat_in_threads
 
 pytestmark = [pytest.mark.large, pytest.mark.timeout(900)]
 
@@ -69,22 +65,6 @@ def test_a_gc_epoch_with_many_shards_keeps_the_memory_limit(start_cluster):
     peak = measure_peak_heap(cluster, "node-0", cluster.collect_garbage)
     with expect_known_issue("an epoch needs memory for each pair of shards", is_race=True):
         assert peak < idle_peak + 256
-
-
-def test_nodes_with_slow_links_are_marked(start_cluster):
-    cluster = start_cluster(nodes=6, racks=3, hosts=4, fault_injection=True)
-    cluster.partition("node-1", "node-2", rate="119MiB")
-
-    def write_new_data():
-        thread_id = threading.get_native_id()
-        write_file(cluster.get_mount(thread_id % 4) / str(thread_id), os.urandom(16 * MIB))
-
-    def count_marks():
-        return sum(warning["code"] == "node_slow" for warning in cluster.get_status()["warnings"])
-
-    with repeat_in_threads(write_new_data, 8):
-        with expect_known_issue("probes do not measure a link's rate", is_race=True):
-            wait_until(lambda: count_marks() == 2, 20, interval=1)
 
 
 def crash_owner(cluster, index):
