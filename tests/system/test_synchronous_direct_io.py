@@ -70,8 +70,9 @@ def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, i
 
 
 @pytest.mark.kernel
-@pytest.mark.usefixtures("direct_io_mode")
-def test_aligned_direct_overwrite_works_beside_a_registered_write_of_equal_size(mounts):
+def test_aligned_direct_overwrite_works_beside_a_registered_write_of_equal_size(
+    mounts, is_asynchronous
+):
     (mounts[1] / "file").write_bytes(bytes(2 * PAGESIZE))
     with (
         open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor,
@@ -79,8 +80,11 @@ def test_aligned_direct_overwrite_works_beside_a_registered_write_of_equal_size(
         open_ring(log) as run_request,
     ):
         run_request(IORING_OP_WRITE, 0, bytes(PAGESIZE), FILE_POSITION, IOSQE_FIXED_FILE)
-        for byte in (b"a", b"b"):
-            assert run_request(IORING_OP_WRITE, descriptor, byte * PAGESIZE, 0) == PAGESIZE
+        assert run_request(IORING_OP_WRITE, descriptor, b"a" * PAGESIZE, 0) == PAGESIZE
+        result = run_request(IORING_OP_WRITE, descriptor, b"b" * PAGESIZE, 0)
+        assert result in (PAGESIZE, -errno.ESPIPE)
+        with expect_asynchronous_issue(is_asynchronous):
+            assert result == PAGESIZE
     assert (mounts[1] / "file").read_bytes() == b"b" * PAGESIZE + bytes(PAGESIZE)
 
 
@@ -106,6 +110,35 @@ def test_aligned_direct_overwrite_at_the_position_is_not_overwritten(mounts, dir
         result = write_with_ring(descriptor, b"b" * PAGESIZE, FILE_POSITION)
     assert result in (PAGESIZE, -errno.ESPIPE)
     assert (mounts[1] / "file").read_bytes().count(b"a") == PAGESIZE
+
+
+@pytest.mark.kernel
+@pytest.mark.usefixtures("direct_io_mode")
+def test_aligned_direct_overwrite_of_a_registered_file_is_not_overwritten(mounts):
+    """The queue also has an entry whose explicit offset equals the position."""
+    (mounts[1] / "file").write_bytes(bytes(2 * PAGESIZE))
+    with (
+        open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor,
+        open_ring(descriptor) as run_request,
+    ):
+        results = [
+            run_request(IORING_OP_WRITE, 0, byte * PAGESIZE, offset, IOSQE_FIXED_FILE)
+            for byte, offset in [(b"h", 0), (b"a", FILE_POSITION), (b"b", FILE_POSITION)]
+        ]
+    assert results in ([PAGESIZE] * 3, [PAGESIZE, PAGESIZE, -errno.ESPIPE])
+    assert (mounts[1] / "file").read_bytes().count(b"a") == PAGESIZE
+
+
+@pytest.mark.kernel
+@pytest.mark.usefixtures("direct_io_mode")
+@pytest.mark.parametrize("size", [PAGESIZE, 2 * MIB])
+def test_aligned_direct_read_at_the_position_repeats_no_bytes(mounts, size):
+    (mounts[1] / "file").write_bytes(b"a" * size + b"b" * size)
+    with open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor:
+        assert read_with_ring(descriptor, size, FILE_POSITION).count(b"a") == size
+        is_advanced = os.lseek(descriptor, 0, os.SEEK_CUR) == size
+        with contextlib.nullcontext() if is_advanced else expect_errno(errno.ESPIPE):
+            assert read_with_ring(descriptor, size, FILE_POSITION).count(b"b") == size
 
 
 def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_asynchronous):

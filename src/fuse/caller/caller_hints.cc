@@ -133,10 +133,6 @@ std::vector<RingEntry> FindMatchingEntries(const FileOffsets& offsets, DirectCal
   };
   // A partly unmapped buffer shortens a request, so the size only selects among several entries.
   if (!std::ranges::all_of(entries, has_other_size)) std::erase_if(entries, has_other_size);
-  if (call.is_likely_explicit && !std::ranges::all_of(entries, &RingEntry::UsesPosition)) {
-    std::erase_if(entries,
-                  [](const RingEntry& entry) { return entry.UsesPosition() && !entry.position; });
-  }
   return entries;
 }
 

@@ -58,9 +58,6 @@ struct DirectCall {
   bool is_write = false;
   bool has_direct_flag = false;   // O_DIRECT.
   bool has_other_handle = false;  // Of the same file.
-  uint64_t min_file_size = 0;
-  // A ring entry with this offset then outweighs one at the position of a registered file.
-  bool is_likely_explicit = false;
 };
 
 struct PositionHint {

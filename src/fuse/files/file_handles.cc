@@ -148,8 +148,7 @@ Task<Result<bool>> FileHandles::AdmitOffset(FileCall call, FileRange range, int 
                                range.end - range.begin,
                                is_write,
                                (open_flags & O_DIRECT) != 0,
-                               node->file.handles().size() > 1,
-                               std::min(node->file.size(), node->file.kernel_size().min())};
+                               node->file.handles().size() > 1};
   co_return co_await positions_.AdmitRequest(call.handle, direct_call);
 }
 

@@ -7,15 +7,6 @@ bool IsRingUse(PositionUse use) {
   return use == PositionUse::kNotAdvanced || use == PositionUse::kUnknown;
 }
 
-// ext4 too leaves the position of an aligned O_DIRECT call unchanged, unless that extends the file,
-// so no working program depends on it. A large request may be the first of an extending call.
-bool LosesPositionOnLocalFilesystems(const DirectCall& call) {
-  const bool is_aligned = call.offset % kKernelPageSize == 0 && call.size % kKernelPageSize == 0;
-  const bool may_extend_file = call.is_write && (call.offset + call.size > call.min_file_size ||
-                                                 call.size >= kMinContinuedRequestBytes);
-  return call.has_direct_flag && is_aligned && !may_extend_file;
-}
-
 void RemoveFormerPositions(std::set<uint64_t>& positions, const PositionHint& hint) {
   if (hint.possible_positions.empty()) return;
   std::erase_if(positions,
@@ -30,9 +21,6 @@ Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall c
   if (!handles_.contains(handle)) handles_[handle] = std::make_shared<HandleState>();
   const std::shared_ptr<HandleState> state = handles_[handle];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  call.is_likely_explicit =
-      state->outdated_positions.empty() && LosesPositionOnLocalFilesystems(call);
-  if (call.is_likely_explicit && !call.is_write) co_return false;
   const uint64_t end = call.offset + call.size;
   const auto refused = state->refused_ranges.extract(call.thread_id);
   PositionHint hint;
