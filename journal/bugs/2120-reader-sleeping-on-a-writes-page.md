@@ -38,5 +38,5 @@ The corrected model found three mistakes in the first version of the fix:
 `tests/system/test_sleeping_readers.py` uses `pread`, `sendfile`, `splice`, io_uring and a mapping. With 0.4.0 on Linux 6.1, three of its five cases failed. `FileUpdaterTest.MisplacedAppendIsRefusedOnlyBesideASleepingReader` and
 `FileUpdaterTest.ReadOfTheLastPageGetsTheBytesOfAThrottledExtension` cover one rule each.
 
-**Open: a regression.** A second tester found no wrong byte on Linux 6.1, but 32 of 267 plain appends got `EINTR` with two appenders beside three readers on one host, and a third appender on another. With one
+**A regression,** which [2420](2420-appends-refused-beside-readers.md) continues. A second tester found no wrong byte on Linux 6.1, but 32 of 267 plain appends got `EINTR` with two appenders beside three readers on one host, and a third appender on another. With one
 appender on each host it was 1 of 836. Release 0.4.0 refused none, and returned wrong bytes, so the fix stays. The cause of the higher rate is not traced.

@@ -13,9 +13,7 @@ from harness.known_issues import expect_known_issue
 from harness.posix import open_descriptor, requires_root
 from test_failed_writes import read_status, start_writer
 from test_mapped_stores import PAGE_SIZE, map_file
-from test_pinned_pages import read_into_mapping
-
-LOST_READ_PATTERN = r"assert b'\.\.\."  # The page has its old bytes.
+from test_pinned_pages import LOST_READ_PATTERN, read_into_mapping
 
 
 @requires_root

@@ -14,13 +14,15 @@ import pytest
 
 from harness.commands import HIVEFS, wait_until
 from harness.files import MIB, generate_bytes, write_file
-from harness.posix import open_descriptor, requires_root
+from harness.known_issues import expect_known_issue
+from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 from test_failed_writes import read_status
 from test_mapped_stores import PAGE_SIZE, create_sparse_file, map_file, map_file_in_process
 
 pytestmark = [pytest.mark.kernel, requires_root]
 
 CONTENT = b"x" * 512
+LOST_READ_PATTERN = r"assert b'\.\.\."  # The page has its old bytes.
 LEASE_HOLDER_SCRIPT = """
 import fcntl, mmap, os, signal, sys
 descriptor = os.open(sys.argv[1], os.O_RDWR)
@@ -77,6 +79,24 @@ def hold_lease(descriptor):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(nodes=1, hosts=3)
+
+
+@pytest.mark.parametrize("offset", [1000, PAGE_SIZE - 100], ids=["overwrite", "extension"])
+def test_write_of_a_sole_writer_drops_no_page(cluster, offset):
+    path = cluster.get_mount(0) / "file"
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"." * (PAGE_SIZE - 100))
+        os.fsync(writer)  # A write that waits would drop its pages.
+        with (
+            expect_known_issue(
+                "a sole writer is direct up to Linux 6.11",
+                match=LOST_READ_PATTERN,
+                applies=KERNEL_VERSION < (6, 12),
+            ),
+            map_file(path) as (_, mapping),
+            read_into_mapping(cluster, mapping),
+        ):
+            assert os.pwrite(writer, b"record", offset) == 6
 
 
 def test_killed_process_with_a_writable_descriptor_drops_no_page(cluster):

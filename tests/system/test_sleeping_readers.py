@@ -38,7 +38,7 @@ def ignore_invalidated_pages(read):
         try:
             return read(descriptor, size, offset)
         except OSError as error:
-            if not MAY_REFUSE_WRITES or error.errno not in (errno.ENODATA, errno.EIO):
+            if error.errno not in (errno.ENODATA, errno.EIO):
                 raise
             return b""
 
@@ -52,10 +52,10 @@ def read_with_sendfile(descriptor, size, offset):
 
 def read_with_splice(descriptor, size, offset):
     read_end, write_end = os.pipe()
-    with open(read_end, "rb") as pipe:
+    with open(read_end, "rb"):
         with open(write_end, "wb"):
             os.splice(descriptor, write_end, size, offset_src=offset)
-        return pipe.read()
+        return os.read(read_end, size)
 
 
 def read_with_io_uring(descriptor, size, offset):
@@ -128,25 +128,37 @@ def read_in_processes(path, read_functions, choose_offset):
         ]
 
 
-def test_readers_beside_two_appenders_get_the_bytes_of_the_file(start_cluster):
+@contextlib.contextmanager
+def open_appender(path, is_cached):
+    """An appender stays cached if it opens beside a descriptor that can have a writable mapping."""
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(path, os.O_RDWR if is_cached else os.O_RDONLY):
+            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY | os.O_APPEND))
+        yield descriptor
+
+
+@pytest.mark.parametrize("is_cached", [False, True], ids=["plain", "cached"])
+def test_readers_beside_two_appenders_get_the_bytes_of_the_file(start_cluster, is_cached):
     """Each second append of host 0 follows one of host 1, and so has an outdated offset."""
     cluster = start_cluster(nodes=1)
     path, remote_path = (cluster.get_mount(index) / "log" for index in range(2))
     content = bytearray(b"-")
     path.write_bytes(content)
+    may_refuse_writes = MAY_REFUSE_WRITES and is_cached
     read_functions = [os.pread, read_with_io_uring, read_with_mapping]
-    read_functions += map(ignore_invalidated_pages, [read_with_sendfile, read_with_splice])
+    for read in (read_with_sendfile, read_with_splice):
+        read_functions.append(ignore_invalidated_pages(read) if may_refuse_writes else read)
     with (
         read_in_processes(path, read_functions, lambda size: max(0, size - TAIL_SIZE)) as readers,
-        open_descriptor(path, os.O_WRONLY | os.O_APPEND) as local,
+        open_appender(path, is_cached) as local,
         open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as remote,
     ):
         for descriptor in (local, remote, local) * ROUND_COUNT:
             record = bytes([random.randint(1, 255)]) * random.randint(2000, 9000)
-            # The mount may refuse a request beside a splice. Python repeats the call after EINTR,
-            # but the refusal of a later request makes it short.
+            # The mount may refuse a cached request beside a splice. Python repeats the call after
+            # EINTR, but the refusal of a later request makes it short.
             count = os.write(descriptor, record)
-            assert MAY_REFUSE_WRITES or count == len(record)
+            assert may_refuse_writes or count == len(record)
             content += record[:count]
             time.sleep(random.choice([0, 0.05]))
     assert remote_path.read_bytes() == content
@@ -214,7 +226,8 @@ def test_reads_that_start_while_an_extension_awaits_the_ownership(start_cluster,
     assert_reads_match(results, content)
 
 
-def test_reads_that_start_while_an_append_awaits_journal_space(start_cluster):
+@pytest.mark.parametrize("is_cached", [False, True], ids=["plain", "cached"])
+def test_reads_that_start_while_an_append_awaits_journal_space(start_cluster, is_cached):
     cluster = start_cluster(nodes=1, hosts=1, journal_size="2MiB")
     path = cluster.get_mount(0) / "log"
     node_pid = cluster.list_targets()["node-0"]["pid"]
@@ -222,7 +235,7 @@ def test_reads_that_start_while_an_append_awaits_journal_space(start_cluster):
     path.write_bytes(content)
     with (
         open_descriptor(path, os.O_RDONLY) as reader,
-        open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer,
+        open_appender(path, is_cached) as writer,
         ThreadPoolExecutor(8) as executor,
     ):
         # A subprocess could not end this pause: its close of `writer` would wait for the write.
@@ -245,25 +258,35 @@ def test_reads_that_start_while_an_append_awaits_journal_space(start_cluster):
 
 
 @pytest.mark.skipif(not MAY_REFUSE_WRITES, reason="no reader sleeps with its pages")
-def test_appends_beside_readers_get_no_eintr(start_cluster):
+@pytest.mark.parametrize("is_cached", [False, True], ids=["plain", "cached"])
+def test_appends_beside_readers_get_no_eintr(start_cluster, is_cached):
     cluster = start_cluster(nodes=1)
     paths = [cluster.get_mount(index) / "log" for index in (0, 0, 1)]
     paths[0].write_bytes(b"-")
     write_once = ctypes.CDLL(None).write  # os.write repeats the call after EINTR.
 
-    def count_failed_appends(path):
+    def count_failed_appends(descriptor):
         failure_count, deadline = 0, time.monotonic() + 10
-        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
-            while time.monotonic() < deadline:
-                record = b"x" * random.randint(2000, 9000)
-                failure_count += write_once(descriptor, record, len(record)) != len(record)
-                time.sleep(random.choice([0, 0.05]))
+        while time.monotonic() < deadline:
+            record = bytes([random.randint(1, 255)]) * random.randint(2000, 9000)
+            failure_count += write_once(descriptor, record, len(record)) != len(record)
+            time.sleep(random.choice([0, 0.05]))
         return failure_count
 
-    with (
-        read_in_processes(paths[0], [os.pread] * 3, lambda size: max(0, size - TAIL_SIZE)),
-        ThreadPoolExecutor(len(paths)) as executor,
+    read_functions = [os.pread] * 3
+    for read in (read_with_sendfile, read_with_splice):
+        read_functions.append(ignore_invalidated_pages(read) if is_cached else read)
+    with contextlib.ExitStack() as stack:
+        readers = stack.enter_context(
+            read_in_processes(paths[0], read_functions, lambda size: max(0, size - TAIL_SIZE))
+        )
+        descriptors = [stack.enter_context(open_appender(path, is_cached)) for path in paths]
+        executor = stack.enter_context(ThreadPoolExecutor(len(paths)))
+        failure_count = sum(executor.map(count_failed_appends, descriptors))
+    content = paths[2].read_bytes()
+    for results in readers:
+        assert_reads_match(results, content)
+    with expect_known_issue(
+        "the mount refuses a cached write beside a sleeping reader", is_race=True, applies=is_cached
     ):
-        failure_count = sum(executor.map(count_failed_appends, paths))
-    with expect_known_issue("the mount refuses a write beside a sleeping reader", is_race=True):
         assert failure_count == 0

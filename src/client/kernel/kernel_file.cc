@@ -59,6 +59,12 @@ void KernelFile::RecordAppendMode(uint64_t id) {
   if (!std::exchange(handle.appends, true)) SetHandle(id, handle);
 }
 
+void KernelFile::StopTrackingReadOnlyHandles() {
+  for (auto [id, handle] : std::map(handles_)) {
+    if (!handle.is_writable && std::exchange(handle.is_tracked, false)) SetHandle(id, handle);
+  }
+}
+
 void KernelFile::EraseHandle(uint64_t id) {
   const auto entry = handles_.extract(id);
   if (entry && --handle_counts_.at(entry.mapped()) == 0) handle_counts_.erase(entry.mapped());

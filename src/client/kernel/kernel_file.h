@@ -39,8 +39,8 @@ class KernelFile {
     bool appends = false;  // It has had O_APPEND.
     // Each read call beyond the size sends a request, because the node has no cached attributes.
     bool is_tracked = false;
-    // It is direct only because no other handle was open, so sendfile must stay exact beside it.
-    bool is_sole_writer = false;
+    // It is direct only because a cached reader was open, so sendfile must stay exact beside it.
+    bool bypasses_page_readers = false;
 
     auto operator<=>(const Handle&) const = default;
     bool ReadsPages() const { return is_readable && !is_direct; }
@@ -121,6 +121,9 @@ class KernelFile {
   // `handle` replaces an earlier one with that `id`.
   void SetHandle(uint64_t id, Handle handle);
   void RecordAppendMode(uint64_t id);
+  // A thread can splice the last page of a tracked handle without a request. After this call,
+  // growth that follows a drop of that page waits for all threads.
+  void StopTrackingReadOnlyHandles();
   void RemoveHandle(uint64_t id);
   const std::map<uint64_t, Handle>& handles() const { return handles_; }
   template <typename Predicate>

@@ -65,7 +65,7 @@ class FileCoherence final : public KernelFileCache {
   FileRanges ranges_{filesystem_, inodes_, updater_};
   FileWrites writes_{filesystem_, device_,       inodes_,   updater_,
                      size_guard_, reader_guard_, mappings_, direct_io_mode_};
-  WithdrawnWrites withdrawn_writes_{inodes_, updater_};
+  WithdrawnWrites withdrawn_writes_{inodes_, updater_, reader_guard_};
   PageReads reads_{filesystem_, device_, inodes_, updater_};
   FileHandles handles_{filesystem_,
                        device_,

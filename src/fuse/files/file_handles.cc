@@ -27,6 +27,14 @@ bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_owne
   return (has_exact_position || handle.appends) && !file.HasHandle(&Handle::IsOpenPageReader);
 }
 
+// If a read call can sleep on the page that a cached append has locked, SleepingReaderGuard may
+// have to refuse that append. A direct append locks no page. But it would detach a pinned page of a
+// writable mapping, so an appender stays cached beside a handle that may have one.
+bool MustBypassPageReaders(const KernelFile& file, const Handle& handle) {
+  return handle.appends && handle.is_writable && !handle.is_readable &&
+         file.HasHandle(&Handle::IsOpenPageReader) && !file.HasHandle(&Handle::MayDirtyPages);
+}
+
 }  // namespace
 
 Status FileHandles::PrepareCreatedNode(InodeId inode) {
@@ -87,14 +95,14 @@ Task<Status> FileHandles::AddHandle(KernelNodeId id, OpenReply& reply, int flags
                 .appends = (flags & O_APPEND) != 0};
   const bool has_exact_position =
       HasExactDirectPosition(direct_io_mode_.kernel_minor_version, flags);
-  reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, is_owned,
-                                      has_exact_position || direct_io_mode_.is_synchronous);
-  handle.is_sole_writer = handle.WritesDirectly() && is_owned && !handle.is_readable &&
-                          !handle.appends && direct_io_mode_.is_synchronous;
+  handle.is_direct = !is_updated || ChooseDirectMode(file, handle, is_owned, has_exact_position);
+  handle.bypasses_page_readers = !handle.is_direct && MustBypassPageReaders(file, handle) &&
+                                 device_.GetCallerInspector().MayReaderSleepWithPages();
+  reply.direct_io = handle.is_direct |= handle.bypasses_page_readers;
+  if (handle.bypasses_page_readers) file.StopTrackingReadOnlyHandles();
   // Without a writer on this host, the drop of a padded page is rare. So it may be expensive.
   handle.is_tracked = (is_writable || file.HasHandle(&Handle::is_writable)) &&
-                      !file.HasHandle(&Handle::is_sole_writer);
+                      !file.HasHandle(&Handle::bypasses_page_readers);
   handle.is_open = true;
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   if (handle.IsTrackedReader() && !inodes_.TracksReaders(id))

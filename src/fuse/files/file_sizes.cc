@@ -85,10 +85,11 @@ Task<Result<bool>> FileSizes::UpdateSize(FileCall call) {
 
 // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
 Task<Status> FileSizes::WaitForSize(KernelFileInodePointer node, FileHandleId handle) {
-  const TimePoint deadline = GetTime() + FileUpdater::kRefusedSizeTimeout;
+  TimePoint deadline = GetTime() + FileUpdater::kRefusedSizeTimeout;
   const TimePoint fill_deadline = handle ? GetTime() + kReaderFillTimeout : kNoDeadline;
   while (!co_await updater_.Update(node, fill_deadline)) {
     if (node->awaits_fill || !handle) break;
+    if (updater_.HasWaitingChange(*node)) deadline = GetTime() + FileUpdater::kRefusedSizeTimeout;
     if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
   }
   co_return Status();

@@ -82,6 +82,12 @@ Task<> FileUpdater::WaitForSizeStore(KernelFileInodePointer node) {
   }
 }
 
+bool FileUpdater::HasWaitingChange(const KernelFileInode& node) const {
+  if (node.cached_write_count == 0 && node.locked_change_count == 0) return false;
+  const Result<FileState> state = filesystem_.GetFileState(node.inode);
+  return state.ok() && !state->is_owned;
+}
+
 Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const KernelFileInode& node,
                                                                    uint32_t mark_count) {
   if (is_stopped_) return MakeReadyFuture(std::optional<Attributes>());

@@ -17,6 +17,7 @@ class FileUpdater {
   // For the inode lock, if its holder is probably a write call that makes progress.
   static constexpr Duration kWriteCallTimeout = 1s;
   // A call that needs a lower size fails with ESTALE once the kernel has refused it for this long.
+  // The time during which HasWaitingChange holds does not count.
   static constexpr Duration kRefusedSizeTimeout = 5s;
 
   FileUpdater(Filesystem& filesystem, FuseDevice& device)
@@ -40,6 +41,9 @@ class FileUpdater {
   Task<bool> WaitForLock(KernelFileInodePointer node);
   // Delays a reply after which a cached append could take a size that is about to rise.
   static Task<> WaitForSizeStore(KernelFileInodePointer node);
+  // True if a request that may keep the kernel from accepting a lower size awaits the ownership.
+  // With the ownership, such a request may itself be waiting for a READ that needs that size.
+  bool HasWaitingChange(const KernelFileInode& node) const;
 
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id);
   Future<std::optional<Attributes>> GetKernelAttributes(const KernelFileInode& node,

@@ -12,14 +12,6 @@ constexpr Duration kWritebackTimeout = 5s;
 
 using Handle = KernelFile::Handle;
 
-// A thread can splice the last page of a tracked handle without a request. So from now on, growth
-// after a drop waits for all threads. That costs little beside a throttled write.
-void StopTrackingReadOnlyHandles(KernelFile& file) {
-  for (auto [id, handle] : std::map(file.handles())) {
-    if (!handle.is_writable && std::exchange(handle.is_tracked, false)) file.SetHandle(id, handle);
-  }
-}
-
 }  // namespace
 
 Task<Status> FileWrites::Write(FileCall call, uint64_t offset, Buffer data, WriteFlags flags) {
@@ -148,7 +140,8 @@ Task<Status> FileWrites::SyncWrite(KernelFileInodePointer node, FileHandleId han
 Task<> FileWrites::HideWaitingWrite(WriteCall& write, bool is_owned) {
   if (is_owned) {
     co_await SleepFor(kThrottledWriteDelay);
-    StopTrackingReadOnlyHandles(write.node->file);
+    // A probe of all threads costs little beside a throttled write.
+    write.node->file.StopTrackingReadOnlyHandles();
   }
   // No reader reaches a page beyond the size, and its drop would outlast the write.
   FileRange range = write.range;

@@ -30,6 +30,8 @@ bool IsSeek(const KernelFile& file, FileHandleId handle) {
 Task<Status> InodeLockHolders::RunUnderInodeLock(FileCall call, Task<Status> handler) {
   const KernelFileInodePointer node = inodes_.Find(call.node);
   if (!node) co_return co_await handler;
+  ++node->locked_change_count;
+  const absl::Cleanup end_change = [&] { --node->locked_change_count; };
   std::optional<BlockedLockHolder> holder(node->file);
   const auto watch = call.WatchCancellation([&] { holder.reset(); });
   updater_.RunActions(node);

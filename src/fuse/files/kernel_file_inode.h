@@ -43,8 +43,9 @@ struct KernelFileInode {
   KernelFile file;
   Notifier changed;
 
-  uint32_t cached_write_count = 0;  // Unanswered.
-  uint32_t writeback_count = 0;     // Unanswered.
+  uint32_t cached_write_count = 0;   // Unanswered.
+  uint32_t writeback_count = 0;      // Unanswered.
+  uint32_t locked_change_count = 0;  // Of InodeLockHolders::RunUnderInodeLock.
   TimePoint cached_write_time;
   TimePoint lock_request_time;  // Of the last kLockInode.
   // Set while the pages may have bytes of a write that the host has not applied.
@@ -103,6 +104,7 @@ struct KernelFileInode {
     friend class WithdrawnWrites;
     // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
     uint64_t checked_gap_count_ = 0;
+    TimePoint cancellation_time_;  // No FLUSH that drops such bytes is cancelled before it.
   } withdrawals;
   class {
     friend class FileHandles;

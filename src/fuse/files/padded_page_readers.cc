@@ -204,7 +204,8 @@ Task<bool> PaddedPageReaders::PaceReader(KernelFileInode& node, pid_t thread_id)
   const std::span<Reader> readers = GetReaders(node.id);
   const auto reader = std::ranges::find(readers, kAnyThread, &Reader::thread_id);
   if (reader == readers.end() || GetTime() >= reader->pause_end ||
-      !node.file.HasHandle(&Handle::is_sole_writer) || node.file.IsUnconfirmedThread(thread_id)) {
+      !node.file.HasHandle(&Handle::bypasses_page_readers) ||
+      node.file.IsUnconfirmedThread(thread_id)) {
     co_return false;
   }
   co_await SleepFor(reader->pause_end - GetTime());

@@ -41,6 +41,7 @@ Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
   const absl::Cleanup cleanup = end_read;
   const auto watch = call.WatchCancellation(end_read);
   const TimePoint start_time = GetTime();
+  TimePoint refusal_deadline = start_time + FileUpdater::kRefusedSizeTimeout;
   for (std::optional<uint64_t> ticket;;) {
     const uint64_t raced_write_count = node->raced_write_count;
     BufferList data =
@@ -73,10 +74,11 @@ Task<Result<BufferList>> PageReads::ReadPages(FileCall call, FileRange range) {
       }
       co_return data;
     }
-    const Duration delay = GetTime() - start_time;
-    const bool is_refused = ticket && file.IsRefused(*ticket) &&
-                            (node->is_unreachable || delay >= FileUpdater::kRefusedSizeTimeout);
-    if (is_refused || delay >= kDelayedReadTimeout) co_return Status::FromErrno(ESTALE);
+    const TimePoint now = GetTime();
+    if (updater_.HasWaitingChange(*node)) refusal_deadline = now + FileUpdater::kRefusedSizeTimeout;
+    const bool is_refused =
+        ticket && file.IsRefused(*ticket) && (node->is_unreachable || now >= refusal_deadline);
+    if (is_refused || now >= start_time + kDelayedReadTimeout) co_return Status::FromErrno(ESTALE);
     if (!ticket || !(file.IsUpdateRequested() || file.IsCurrent())) {
       ticket = file.RequestUpdate();
       updater_.RunActions(node);

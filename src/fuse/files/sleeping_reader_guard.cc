@@ -143,6 +143,11 @@ void SleepingReaderGuard::BeginWrite(WriteCall& write, bool is_owned) {
 Task<Status> SleepingReaderGuard::AdmitWrite(WriteCall& write) {
   if (!write.preceding_pages || !MayExposeOutdatedBytes(write)) co_return Status();
   if (co_await ExcludeReaders(write)) co_return Status();
+  // BeginWrite had only a lower bound. If the kernel's size covers all pages that the reader may
+  // have, a refusal would hide none of their bytes.
+  const std::optional<uint64_t> size =
+      co_await device_.GetNodeAccess().GetCachedSize(write.node->id);
+  if (size > write.preceding_pages->end) co_return Status();
   spdlog::debug(
       "node {}: refusing the write at offset {}; the size is {}, in the kernel at least {}",
       write.node->id, write.range.begin, write.node->file.size(),

@@ -2,6 +2,7 @@
 
 #include "fuse/files/file_call.h"
 #include "fuse/files/file_updater.h"
+#include "fuse/files/sleeping_reader_guard.h"
 #include "fuse/files/withdrawn_request_counter.h"
 
 namespace hivefs {
@@ -10,8 +11,9 @@ namespace hivefs {
 // marks the pages as not up to date, but leaves them mapped. So that caller's FLUSH drops them.
 class WithdrawnWrites {
  public:
-  WithdrawnWrites(KernelFileInodeTable& inodes, FileUpdater& updater)
-      : inodes_(inodes), updater_(updater) {}
+  WithdrawnWrites(KernelFileInodeTable& inodes, FileUpdater& updater,
+                  SleepingReaderGuard& reader_guard)
+      : inodes_(inodes), updater_(updater), reader_guard_(reader_guard) {}
 
   // The session calls this for each message of the kernel, in their order.
   void RecordMessage(uint32_t opcode, uint64_t request_id) {
@@ -23,10 +25,13 @@ class WithdrawnWrites {
   // True if the pages may have bytes of a withdrawn write through `call.handle`.
   bool MayHaveWithdrawnWrite(const FileCall& call);
   Task<> DropWithdrawnWrite(KernelNodeId id);
+  // True if the caller of DropWithdrawnWrite may have to end before the drop does.
+  static bool MayCancelDrop(const KernelFileInode& node);
 
  private:
   KernelFileInodeTable& inodes_;
   FileUpdater& updater_;
+  SleepingReaderGuard& reader_guard_;
   WithdrawnRequestCounter counter_;
 };
 

@@ -16,7 +16,7 @@ bool FuseRequest::DefersCancellation() {
   if (extras().opcode != FUSE_READ && inodes.TestOpenInode(node(), &KernelFileInode::IsRaisingSize))
     return true;
   return extras().is_dropping_pages &&
-         !inodes.TestOpenInode(node(), &KernelFileInode::MayBlockDrops);
+         !inodes.TestOpenInode(node(), &WithdrawnWrites::MayCancelDrop);
 }
 
 fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) {

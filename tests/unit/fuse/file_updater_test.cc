@@ -17,12 +17,16 @@ struct EvictingNodeAccess final : NodeAccess {
     return MakeReadyFuture(PageState::kNotUpToDate);
   }
   Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
+  Future<std::optional<uint64_t>> GetCachedSize(KernelNodeId /*node*/) override {
+    return MakeReadyFuture(cached_size);
+  }
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
                                                   uint32_t /*mark_count*/) override {
     return lookup_results.emplace_back().GetFuture();
   }
 
   Promise<> lock_result;
+  std::optional<uint64_t> cached_size;
   std::vector<FileRange> evicted_pages;
   std::vector<Promise<std::optional<Attributes>>> lookup_results;
 };
@@ -233,6 +237,55 @@ TEST_F(FileUpdaterTest, MisplacedAppendIsRefusedOnlyBesideASleepingReader) {
     device.inspector.page_wait.reset();
     HIVEFS_CO_TRY(co_await append_record());
     EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "oldnew" + record);
+    co_return Status();
+  });
+}
+
+// The mount has no proof yet that the kernel has the higher size.
+TEST_F(FileUpdaterTest, WriteWithinTheKernelsSizeIsNotRefused) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_RDWR);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    device.inspector.sleeps_with_pages = true;
+    device.inspector.reader_state.may_be_reading = false;
+    device.inspector.page_wait = 1;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDWR));
+    const Buffer record = Buffer::FromString(std::string(kKernelPageSize, 'x'));
+    HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, kKernelPageSize, record, {}));
+    files.RecordRemoteChange(InodeId{node.value}, 2 * kKernelPageSize, /*is_rewritten=*/false);
+    std::function<void()> on_error_reply;
+    const FileCall call{node, file.handle, kThreadId + 1, &on_error_reply};
+    const auto write_record = [&] {
+      files.inodes().FindOpen(node)->file.pages().BeginDrop();
+      files.inodes().FindOpen(node)->file.pages().BeginRead(GetPageRange(4 * kKernelPageSize));
+      return files.writes().Write(call, 1, record, {});
+    };
+
+    device.access.cached_size = 3;
+    for (int count = 0; count < 2; ++count) EXPECT_EQ((co_await write_record()).ToErrno(), EINTR);
+    device.access.cached_size = 2 * kKernelPageSize;
+    co_return co_await write_record();
+  });
+}
+
+TEST_F(FileUpdaterTest, DropOfAWithdrawnWriteTakesTheInodeLock) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_RDWR);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    device.inspector.sleeps_with_pages = true;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddHandle(mount, files, file.handle, O_RDWR));
+    const KernelPages& pages = files.inodes().FindOpen(node)->file.pages();
+    TaskScope scope;
+    scope.Spawn(files.withdrawn_writes().DropWithdrawnWrite(node));
+    co_await SleepFor(FileUpdater::kInodeLockTimeout / 2);
+    EXPECT_FALSE(pages.WasDropped(kWholeFile));
+    // The holder of the lock may be waiting for the mount, so the drop proceeds without it.
+    co_await SleepFor(FileUpdater::kInodeLockTimeout);
+    EXPECT_TRUE(pages.WasDropped(kWholeFile));
     co_return Status();
   });
 }
