@@ -8,12 +8,14 @@
 #include <cstring>
 #include <deque>
 
+#include "async/task_scope.h"
 #include "base/checksum.h"
 
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kReadSize = 4 * kMiB;
+constexpr uint64_t kReadSize = 2 * kMiB;
+constexpr size_t kReadAheadCount = 4;
 constexpr uint64_t kHeaderSize = sizeof(JournalEntryHeader);
 // A failing disk can take seconds for each read.
 constexpr size_t kMaxUnreadableBlockCount = 64;
@@ -162,12 +164,11 @@ struct UnreadableBlocks {
   size_t count = 0;
 };
 
-// After an error, reads each block alone, so that the error names the block. A block after the
-// synced position may be unused, so it reads as zeros until the scan has found the last entry.
-Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, uint64_t size,
-                                    UnreadableBlocks& unreadable) {
-  Result<Buffer> window = co_await file.ReadRing(position, size);
-  if (window.status().code() != ErrorCode::kErrno) co_return window;
+// For a range whose read has failed: reads each block alone, so that the error names the block. A
+// block after the synced position may be unused, so it reads as zeros until the scan has found the
+// last entry.
+Task<Result<Buffer>> ReadSingleBlocks(const JournalFile& file, uint64_t position, uint64_t size,
+                                      UnreadableBlocks& unreadable) {
   BufferList blocks;
   for (const uint64_t end = position + size; position < end; position += blocks.back().size()) {
     const uint64_t length = std::min(end - position, kDiskBlockSize - (position % kDiskBlockSize));
@@ -189,6 +190,63 @@ Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, 
   }
   co_return JoinBuffers(blocks);
 }
+
+// Reads the ring in consecutive ranges, several at once, so that the disk works while the scan
+// verifies checksums.
+class ScanReader {
+ public:
+  ScanReader(const JournalFile& file, uint64_t position, uint64_t limit)
+      : file_(file), next_position_(position), limit_(limit) {}
+
+  // Returns at least `min_size` bytes from `position`. They must end within the limit, and
+  // `position` must not decrease. Only a window that spans two ranges is copied.
+  Task<Result<Buffer>> ReadWindow(uint64_t position, uint64_t min_size) {
+    while (!ranges_.empty() && ranges_.front().end <= position) ranges_.pop_front();
+    BufferList parts;
+    const uint64_t end = position + min_size;
+    for (size_t index = 0; position < end; ++index) {
+      while (ranges_.size() < index + kReadAheadCount && next_position_ < limit_) StartRead();
+      Range& range = ranges_.at(index);
+      if (range.bytes.empty()) range.bytes = HIVEFS_CO_TRY(co_await FinishRead(range));
+      if (range.end <= position) continue;
+      const uint64_t part_end = parts.empty() ? range.end : std::min(range.end, end);
+      parts.push_back(range.bytes.Slice(position - range.begin, part_end - position));
+      position = part_end;
+    }
+    co_return JoinBuffers(parts);
+  }
+
+  const UnreadableBlocks& unreadable() const { return unreadable_; }
+
+ private:
+  struct Range {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    Future<Result<Buffer>> read;
+    Buffer bytes;  // Empty until the scan has reached the range.
+  };
+
+  void StartRead() {
+    const uint64_t begin = next_position_;
+    const uint64_t end = next_position_ = std::min(begin - (begin % kReadSize) + kReadSize, limit_);
+    ranges_.push_back({begin, end, scope_.Submit([this, begin, end] {
+                         return file_.ReadRing(begin, end - begin);
+                       })});
+  }
+
+  Task<Result<Buffer>> FinishRead(const Range& range) {
+    Result<Buffer> bytes = co_await range.read;
+    if (bytes.status().code() != ErrorCode::kErrno) co_return bytes;
+    co_return co_await ReadSingleBlocks(file_, range.begin, range.end - range.begin, unreadable_);
+  }
+
+  const JournalFile& file_;
+  uint64_t next_position_;
+  const uint64_t limit_;
+  UnreadableBlocks unreadable_;
+  std::deque<Range> ranges_;
+  TaskScope scope_;
+};
 
 // An unreadable block that may hold an entry is not treated as damage or as a torn tail: EIO can be
 // transient, and both results are irreversible. Entries are contiguous, so a block holds none that
@@ -218,17 +276,15 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
   const uint64_t limit = GetScanLimit(file);
   RecoveryBuilder builder(superblock);
   uint64_t position = superblock.tail_position;
-  UnreadableBlocks unreadable;
+  ScanReader reader(file, position, limit);
   Buffer window;  // Starts at `position`.
   const auto advance_to = [&](uint64_t next_position) {
     window = window.Slice(std::min(next_position - position, window.size()));
     position = next_position;
   };
   for (uint64_t required_size = kHeaderSize; position + required_size <= limit;) {
-    if (window.size() < required_size) {
-      const uint64_t size = std::min(std::max(required_size, kReadSize), limit - position);
-      window = HIVEFS_CO_TRY(co_await ReadScanWindow(file, position, size, unreadable));
-    }
+    if (window.size() < required_size)
+      window = HIVEFS_CO_TRY(co_await reader.ReadWindow(position, required_size));
     required_size = kHeaderSize;
     const auto header = FindJournalHeader(window.view(), position, superblock.salt);
     if (!header) {
@@ -247,7 +303,7 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
     }
   }
   JournalScan scan = std::move(builder).BuildScan();
-  HIVEFS_CO_TRY(CheckBlocksAreUnused(unreadable, scan));
+  HIVEFS_CO_TRY(CheckBlocksAreUnused(reader.unreadable(), scan));
   HIVEFS_CO_TRY(CheckMirrorIsUnused(file.mirror_error(), scan));
   co_return scan;
 }
