@@ -18,7 +18,15 @@ from functools import partial
 from pathlib import Path
 
 from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
-from local_cluster import HIVEFS, LocalCluster, Report, get_status_field, run_command, start_cluster
+from local_cluster import (
+    HIVEFS,
+    LocalCluster,
+    Report,
+    get_cpu_seconds,
+    get_status_field,
+    run_command,
+    start_cluster,
+)
 from stamped_files import BlockId, compute_percentiles, create_file, verify_blocks, write_blocks
 
 JOURNAL_FILL_FRACTION = 0.85
@@ -190,10 +198,16 @@ def run_storm(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
         if arguments.faults:
             storm.interrupt_replay()
             cluster.run_cluster_command("kill", "node-0")
+        node_seconds = {pid: get_cpu_seconds(pid) for pid in cluster.list_pids("node")}
         replay_seconds = storm.replay_journals(arguments.restart_seconds)
         end_time = time.time()
+        cpu_seconds = {
+            "nodes": sum(get_cpu_seconds(pid) - start for pid, start in node_seconds.items()),
+            "storm_hosts": sum(map(get_cpu_seconds, cluster.list_pids("host")[: arguments.hosts])),
+        }
     report = compare_phases(samples, start_time, end_time)
     report["seconds"] = round(end_time - start_time, 1)
+    report["cpu_seconds"] = {role: round(seconds, 1) for role, seconds in cpu_seconds.items()}
     cluster.run_cluster_command("start", "node-0")
     cluster.wait_until_healthy()
     report |= storm.summarize_replay(replay_seconds)
