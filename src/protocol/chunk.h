@@ -119,6 +119,7 @@ struct UploadRequest {
   static constexpr Method kMethod{.name = "chunk.Upload",
                                   .allowed_roles = kWriterRoles | kAdminRoles,
                                   .channel = Channel::kBulk,
+                                  .control_fallback_bytes = 68 * kKiB,
                                   .min_bulk_bytes = 20 * kKiB,
                                   .retries_on_slow_node = true,
                                   .is_grouped = true};

@@ -8,6 +8,9 @@
 namespace hivefs {
 namespace {
 
+// A larger bulk call falls back only to an idle control connection. The many uploads of a large
+// batch would otherwise delay the control messages.
+constexpr size_t kMaxBusyFallbackBytes = 1 * kKiB;
 // A peer that lost power resets an idle connection only when it receives something.
 constexpr Duration kIdleProbeInterval = 15s;
 constexpr Duration kMinReconnectDelay = 120ms;
@@ -102,7 +105,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     if (GetTotalSize(request) < method.min_bulk_bytes) method.channel = Channel::kControl;
     auto connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, method.channel));
     if (!connection->IsEstablished() && GetTotalSize(request) < method.control_fallback_bytes) {
-      connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
+      auto control = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
+      if (GetTotalSize(request) <= kMaxBusyFallbackBytes || !control->send_queue().HasCalls())
+        connection = std::move(control);
     }
     Result<Buffer> reply =
         co_await connection->send_queue().Call(MakeRequestFrame(shard, method, std::move(request)));

@@ -24,6 +24,17 @@ struct EchoRequest {
   Buffer padding;
 };
 
+struct BulkEchoRequest {
+  static constexpr Method kMethod{.name = "test.Echo",
+                                  .allowed_roles = kWriterRoles,
+                                  .channel = Channel::kBulk,
+                                  .control_fallback_bytes = 64 * kKiB};
+  using Reply = uint64_t;
+  uint64_t value = 0;
+  uint32_t delay_ms = 0;
+  Buffer padding;
+};
+
 class RpcEndpointTest : public SimulationTest {
  protected:
   RpcEndpoint& StartEndpoint(SimulatedProcess& process) {
@@ -86,6 +97,24 @@ class RpcEndpointTest : public SimulationTest {
   RpcEndpoint& node_endpoint_ = StartEndpoint(node_);
   RpcEndpoint& host_endpoint_ = StartEndpoint(host_);
 };
+
+TEST_F(RpcEndpointTest, OneLargeBulkCallUsesTheControlConnectionDuringTheHandshake) {
+  ASSERT_OK(CallNode());
+  simulator_.fabric().latency() = {.minimum = 10ms, .maximum = 10ms};
+  const auto start_call = [&] {
+    return host_.Submit([endpoint = endpoints_.at(host_.name())] {
+      return endpoint->Call(
+          kAddress, {}, BulkEchoRequest{.padding = Buffer::FromString(std::string(32 * kKiB, 0))});
+    });
+  };
+  const TimePoint start_time = GetTime();
+  const auto first_call = start_call();
+  const auto second_call = start_call();
+  EXPECT_OK(Await(first_call));
+  EXPECT_LT(GetTime() - start_time, 30ms);
+  EXPECT_OK(Await(second_call));
+  EXPECT_GT(GetTime() - start_time, 50ms);
+}
 
 TEST_F(RpcEndpointTest, HandlersStartInOrderOfSending) {
   std::vector<uint64_t> values(500);
