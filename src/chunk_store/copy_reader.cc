@@ -151,6 +151,7 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
     if (location) disk_bytes += location->stored_size;
     reads.push_back({hash, location});
   }
+  if (caller.role != Role::kNode) node.foreground_request_time = GetTime();
   TransferCredit credit;
   if (disk_bytes > 0) {
     const uint64_t memory_bytes = (2 * kKiB) + (2 * sizeof(EncodedChunk) * request.hashes.size());

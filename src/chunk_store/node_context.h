@@ -69,6 +69,8 @@ class ChunkNodeContext {
   ContainerWriterSet ingest_writers{containers};
   ContainerWriterSet background_writers{containers};  // Repair and compaction.
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
+  // When a host last read or stored chunks, other than for the replay of its journal.
+  std::atomic<TimePoint> foreground_request_time = TimePoint::min();
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 6};

@@ -8,6 +8,7 @@
 
 #include "base/decaying_sum.h"
 #include "base/mutex.h"
+#include "chunk_store/replay_schedule.h"
 #include "chunk_store/upload_window.h"
 
 namespace hivefs {
@@ -15,6 +16,8 @@ namespace hivefs {
 namespace {
 
 constexpr int64_t kOverdueBytesPerFairByte = 3;
+// While replays wait, another host may get this far ahead of its equal share.
+constexpr uint64_t kBurstBytes = 1 * kMiB;
 constexpr Duration kSharedUseRetention = 1s;
 // A queue of fewer hosts is short enough, whatever their backlogs.
 constexpr size_t kMinFairRateHostCount = 16;
@@ -34,6 +37,7 @@ struct TransferCredits::State {
     TimePoint request_time;
     TimePoint due_time;
     ShardId shard;
+    std::optional<TimePoint> replay_deadline;
     Promise<Result<TransferCredit>> promise;
   };
 
@@ -46,12 +50,22 @@ struct TransferCredits::State {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     due_times.erase({position->second.due_time, position->first});
     waiting_memory_bytes -= position->second.memory_bytes;
+    if (const auto deadline = position->second.replay_deadline)
+      replays.RemoveRequest(position->second.byte_count, *deadline);
     return std::move(waiters.extract(position).mapped());
+  }
+
+  // The schedule applies only while all waiters are replays that no caller awaits, because any
+  // other waiter would be delayed behind `waiter`.
+  bool IsDelayedReplay(const Waiter& waiter) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    return replays.GetRequestCount() == waiters.size() && due_times.begin()->first == kNoDeadline &&
+           !replays.AllowsGrant(waiter.byte_count, last_request_time);
   }
 
   Mutex mutex;
   uint64_t capacity_bytes ABSL_GUARDED_BY(mutex) = 0;
   UploadWindow window ABSL_GUARDED_BY(mutex){0};
+  ReplaySchedule replays ABSL_GUARDED_BY(mutex);
   uint64_t granted_bytes ABSL_GUARDED_BY(mutex) = 0;
   uint64_t deferred_bytes ABSL_GUARDED_BY(mutex) = 0;
   std::string last_host_name ABSL_GUARDED_BY(mutex);
@@ -68,7 +82,7 @@ struct TransferCredits::State {
   DecayingSum recent_wait_ns ABSL_GUARDED_BY(mutex){kWaitWindow};
   DecayingSum recent_grants ABSL_GUARDED_BY(mutex){kWaitWindow};
   DecayingSum granted_bytes_per_second ABSL_GUARDED_BY(mutex){1s};
-  uint64_t virtual_time ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t virtual_time ABSL_GUARDED_BY(mutex) = kBurstBytes;
   absl::flat_hash_map<std::string, uint64_t> host_finish_times ABSL_GUARDED_BY(mutex);
   std::map<std::string, Period> expedited_hosts ABSL_GUARDED_BY(mutex);
   std::map<FairOrder, Waiter> waiters ABSL_GUARDED_BY(mutex);
@@ -90,14 +104,16 @@ TransferCredits::~TransferCredits() {
 
 Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_name,
                                                         uint64_t byte_count, uint64_t memory_bytes,
-                                                        TimePoint due_time, ShardId shard) {
+                                                        TimePoint due_time, ShardId shard,
+                                                        std::optional<TimePoint> replay_deadline) {
   const TimePoint now = GetTime();
   State::Waiter waiter{.host_name = host_name,
                        .byte_count = byte_count,
                        .memory_bytes = memory_bytes,
                        .request_time = now,
                        .due_time = due_time,
-                       .shard = shard};
+                       .shard = shard,
+                       .replay_deadline = replay_deadline};
   {
     const MutexLock lock(state_->mutex);
     if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
@@ -112,7 +128,9 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
       state_->last_host_name = host_name;
     }
     uint64_t& finish_time = state_->host_finish_times[host_name];
-    const uint64_t start_time = std::max(finish_time, state_->virtual_time);
+    const bool may_overtake = !replay_deadline && state_->replays.GetRequestCount() > 0;
+    const uint64_t start_time =
+        std::max(finish_time, state_->virtual_time - (may_overtake ? kBurstBytes : 0));
     finish_time = start_time + byte_count;
     const State::FairOrder order(start_time, byte_count, ++state_->request_count);
     const auto expedited = state_->expedited_hosts.find(host_name);
@@ -122,6 +140,7 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
     state_->waiters.emplace(order, waiter);
     state_->due_times.emplace(waiter.due_time, order);
     state_->waiting_memory_bytes += memory_bytes;
+    if (replay_deadline) state_->replays.AddRequest(host_name, byte_count, *replay_deadline, now);
   }
   GrantCredits(state_, 0);
   return waiter.promise.GetFuture();
@@ -158,7 +177,9 @@ void TransferCredits::ExpediteHost(const std::string& host_name, Duration durati
 
 Duration TransferCredits::GetMeanWait() const {
   const MutexLock lock(state_->mutex);
-  if (state_->waiters.empty()) return {};
+  // A wait for the schedule of replays is no congestion.
+  if (state_->waiters.empty() || state_->IsDelayedReplay(state_->waiters.begin()->second))
+    return {};
   const TimePoint now = GetTime();
   Duration sum{};
   for (const auto& [order, waiter] : state_->waiters) sum += now - waiter.request_time;
@@ -210,11 +231,13 @@ void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
        .may_grow = !state_->waiters.empty() && state_->window.GetBytes() < state_->capacity_bytes});
 }
 
-void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
+void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes,
+                                   bool is_replay) {
   std::vector<State::Waiter> granted;
   {
     const MutexLock lock(state->mutex);
     state->granted_bytes -= returned_bytes;
+    if (is_replay) state->replays.RecordReturn(returned_bytes);
     while (!state->waiters.empty()) {
       const auto [due_time, oldest_order] = *state->due_times.begin();
       const bool is_overdue =
@@ -226,28 +249,30 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
               std::min(state->window.GetBytes(), state->capacity_bytes)) {
         break;
       }
+      if (state->IsDelayedReplay(waiter)) break;
       const auto byte_count = static_cast<int64_t>(waiter.byte_count);
       if (is_overdue) {
         state->overdue_allowance_bytes -= byte_count;
       } else {
         state->overdue_allowance_bytes = std::min<int64_t>(state->overdue_allowance_bytes, 0) +
                                          (kOverdueBytesPerFairByte * byte_count);
-        state->virtual_time = std::get<0>(order);
+        state->virtual_time = std::max(state->virtual_time, std::get<0>(order));
       }
       state->granted_bytes += waiter.byte_count;
       const TimePoint now = state->last_request_time;
       state->recent_wait_ns.AddTerm(std::max(now - waiter.request_time, Duration()).count(), now);
       state->recent_grants.AddTerm(kGrantWeight, now);
       state->granted_bytes_per_second.AddTerm(waiter.byte_count, now);
+      if (waiter.replay_deadline) state->replays.RecordGrant(waiter.byte_count, now);
       granted.push_back(state->TakeWaiter(next));
     }
     if (state->waiters.empty()) state->host_finish_times.clear();
   }
   for (const State::Waiter& waiter : granted) {
     waiter.promise.SetValue(TransferCredit(
-        state.get(), [state, byte_count = waiter.byte_count](const void* /*pointer*/) {
-          GrantCredits(state, byte_count);
-        }));
+        state.get(),
+        [state, byte_count = waiter.byte_count, is_replay = waiter.replay_deadline.has_value()](
+            const void* /*pointer*/) { GrantCredits(state, byte_count, is_replay); }));
   }
 }
 

@@ -15,7 +15,8 @@ using TransferCredit = std::shared_ptr<const void>;
 
 // Bounds the bytes in flight of one kind of transfer on one node. Waiting hosts get equal byte
 // rates, by start-time fair queueing. Overdue requests, oldest first, get up to three quarters of
-// the bytes. Thread-safe.
+// the bytes. Journal replays can queue a hundred times the window, so a host that uses less than
+// its share overtakes them. Thread-safe.
 class TransferCredits {
  public:
   // The window starts at `min_window_bytes`.
@@ -25,10 +26,12 @@ class TransferCredits {
   ~TransferCredits();
 
   // The request occupies `memory_bytes` while it waits. Fails with kUnavailable if the waiting
-  // requests already occupy too much. `shard` is for FailWaiters.
+  // requests already occupy too much. `shard` is for FailWaiters. Only the request of a journal
+  // replay has a `replay_deadline`, until which the ReplaySchedule may delay it.
   Future<Result<TransferCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
                                          uint64_t memory_bytes, TimePoint due_time = kNoDeadline,
-                                         ShardId shard = {});
+                                         ShardId shard = {},
+                                         std::optional<TimePoint> replay_deadline = {});
   // Ends the waiting requests of `shard` with `error`.
   void FailWaiters(ShardId shard, const Status& error);
   // Makes the host's requests overdue: those that wait, and those of the next `duration`.
@@ -51,7 +54,8 @@ class TransferCredits {
  private:
   struct State;
 
-  static void GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes);
+  static void GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes,
+                           bool is_replay = false);
 
   const std::shared_ptr<State> state_;
 };

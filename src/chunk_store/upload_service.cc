@@ -17,6 +17,17 @@ constexpr uint64_t kReplayCreditFactor = 2;
 // A host that wrote while it had the hive to itself cannot drain its backlog with an equal share.
 constexpr Duration kOverdueAge = 2s;
 constexpr Duration kUnwritablePollInterval = 100ms;
+// Replays are delayed only for this long after another request of a host.
+constexpr Duration kForegroundRetention = 5s;
+
+// Returns nullopt unless `request` is part of a replay.
+std::optional<TimePoint> GetReplayDeadline(const ChunkNodeContext& node,
+                                           const OfferRequest& request) {
+  if (!request.is_replay) return std::nullopt;
+  const TimePoint now = GetTime();
+  if (now > node.foreground_request_time.load() + kForegroundRetention) return now;
+  return now + (request.replay_spare_ms.value_or(0) * 1ms);
+}
 
 // True if an upload would block the log, and with it GC. The map marks unwritable nodes as slow.
 bool LacksWritableMajority(ChunkShardContext& shard) {
@@ -66,6 +77,7 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   hashes.reserve(request.chunks.size());
   for (const ChunkDescriptor& chunk : request.chunks) hashes.push_back(chunk.hash);
   HIVEFS_CO_TRY(shard_.CheckHashes(hashes));
+  if (request.claim_id != 0 && !request.is_replay) shard_.node.foreground_request_time = GetTime();
   if (request.waits_for_uploads) {
     batcher_.ExpediteOpenBatch();
     co_await claims_.WaitForRelease(hashes, request.claim_id);
@@ -201,8 +213,8 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   // In a replay storm all data is old, and would leave little to the other hosts.
   const TimePoint due_time =
       request.is_replay ? kNoDeadline : GetTime() + kOverdueAge - (request.age_ms * 1ms);
-  TransferCredit credit =
-      HIVEFS_CO_TRY(co_await AcquireCredit(caller, credit_bytes, memory_bytes, due_time));
+  TransferCredit credit = HIVEFS_CO_TRY(co_await AcquireCredit(
+      caller, credit_bytes, memory_bytes, due_time, GetReplayDeadline(shard_.node, request)));
   skip_claimed_chunks();
   std::vector<ChunkHash> hashes;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -220,13 +232,12 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   co_return Status();
 }
 
-Task<Result<TransferCredit>> ChunkUploadService::AcquireCredit(const Identity& caller,
-                                                               uint64_t byte_count,
-                                                               uint64_t memory_bytes,
-                                                               TimePoint due_time) {
+Task<Result<TransferCredit>> ChunkUploadService::AcquireCredit(
+    const Identity& caller, uint64_t byte_count, uint64_t memory_bytes, TimePoint due_time,
+    std::optional<TimePoint> replay_deadline) {
   HIVEFS_CO_TRY(shard_.replica.CheckLeader());
   Result<TransferCredit> credit = co_await shard_.node.upload_credits.Acquire(
-      caller.name, byte_count, memory_bytes, due_time, shard_.id);
+      caller.name, byte_count, memory_bytes, due_time, shard_.id, replay_deadline);
   HIVEFS_CO_TRY(shard_.replica.CheckLeader());
   co_return credit;
 }
@@ -260,6 +271,7 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
   const std::shared_ptr<UploadClaim> announced = claims_.FindClaim(hashes.front());
   const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(kArrivedClaimId, std::move(hashes));
   const absl::Cleanup release_claim = [&] { claims_.Release(*claim); };
+  if (!announced) shard_.node.foreground_request_time = GetTime();  // A small batch has no Offer.
   if (announced && announced->id != kArrivedClaimId) {
     claim->credit = announced->credit;
     claims_.Release(*announced);

@@ -35,7 +35,8 @@ class ChunkUploadService {
                                   std::vector<OfferAnswer>& answers);
   // Fails with kNotLeader as soon as the leadership ends.
   Task<Result<TransferCredit>> AcquireCredit(const Identity& caller, uint64_t byte_count,
-                                             uint64_t memory_bytes, TimePoint due_time);
+                                             uint64_t memory_bytes, TimePoint due_time,
+                                             std::optional<TimePoint> replay_deadline = {});
 
   // Returns for how long the records waited for others, which ends at `due_time` at the latest.
   Task<Result<Duration>> StoreRecords(const Identity& caller, std::vector<ContainerRecord> records,

@@ -20,7 +20,8 @@ constexpr Duration kUnregisterTimeout = 1s;
 Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environment,
                                                             FilesystemOptions options) {
   std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::Create(environment);
-  const TimePoint deadline = GetTime() + options.connect_timeout;
+  const TimePoint start_time = GetTime();
+  const TimePoint deadline = start_time + options.connect_timeout;
   Status minority_error;
   std::unique_ptr<ShardRouter> router = HIVEFS_CO_TRY(
       co_await ShardRouter::Connect(*endpoint, options.node_addresses, deadline, &minority_error));
@@ -49,7 +50,7 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
       new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
                           std::move(pipeline)}});
   host->tasks.Spawn(RecordShardMaps(*host->context.router, host->context.pipeline->journal()));
-  HIVEFS_CO_TRY(co_await host->supervisor.Start());
+  HIVEFS_CO_TRY(co_await host->supervisor.Start(start_time));
   host->names.order.AdoptInheritedChanges();
   co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));

@@ -99,6 +99,8 @@ struct OfferRequest {
   // The caller cannot upload. A chunk that the leader lacks is then kStored if another replica has
   // it, kLost if none has, and kRepairing only while a replica that may have it is unreachable.
   bool has_no_bytes = false;
+  // With is_replay: for how long the node may delay the replay while it serves other hosts.
+  Extension<uint32_t> replay_spare_ms;
 };
 
 // To a node (ShardId 0), with no reply. A caller waits for the sender's replay, so the sender's

@@ -67,7 +67,6 @@ class ChunkUploader::ShardUpload {
       request.claim_id = claim_id;
       request.prepare_epoch = uploader_.prepare_epoch_;
       request.waits_for_uploads = wait_count > 0;
-      request.is_replay = uploader_.is_replaying_;
       const std::vector<OfferAnswer> answers = HIVEFS_CO_TRY(
           co_await uploader_.SendOffer(shard_, std::move(request), batch_.start_time, deadline_));
       missing_ = TakeMissingChunks(answers, wait_count);
@@ -180,6 +179,8 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, O
                                                                 TimePoint deadline) {
   const auto update_age = [&]() -> const OfferRequest& {
     if (write_time != kNoDeadline) request.age_ms = (GetTime() - write_time) / 1ms;
+    request.is_replay = request.claim_id != 0 && get_replay_spare_time_;
+    if (request.is_replay) request.replay_spare_ms = get_replay_spare_time_() / 1ms;
     return request;
   };
   OfferReply reply = HIVEFS_CO_TRY(co_await router_.CallWithUpdates(shard, update_age, deadline));
@@ -204,7 +205,7 @@ std::optional<uint64_t> ChunkUploader::GetFairRate() const {
 }
 
 void ChunkUploader::ExpediteReplay() {
-  if (!is_replaying_ || GetTime() < next_expedite_time_) return;
+  if (!get_replay_spare_time_ || GetTime() < next_expedite_time_) return;
   next_expedite_time_ = GetTime() + (kExpeditedReplayDuration / 2);
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   for (const NodeInfo& node : map->nodes)

@@ -65,7 +65,11 @@ class ChunkUploader {
   // The bytes per second at which a pool that many hosts saturate would store new data of this
   // host, from the lowest OfferReply::fair_upload_rate of the last seconds.
   std::optional<uint64_t> GetFairRate() const;
-  void SetReplaying(bool is_replaying) { is_replaying_ = is_replaying; }
+  // Until EndReplay, Offers are those of a replay. See OfferRequest::replay_spare_ms.
+  void StartReplay(std::function<Duration()> get_spare_time) {
+    get_replay_spare_time_ = std::move(get_spare_time);
+  }
+  void EndReplay() { get_replay_spare_time_ = nullptr; }
   // Call it repeatedly while a caller waits for the replay. See ExpediteReplayRequest.
   void ExpediteReplay();
 
@@ -81,7 +85,7 @@ class ChunkUploader {
   ShardRouter& router_;
   UploadCompressor compressor_;
   ChunkUploadStatistics statistics_;
-  bool is_replaying_ = false;
+  std::function<Duration()> get_replay_spare_time_;  // Null except in a replay.
   TimePoint next_expedite_time_ = TimePoint::min();
   uint64_t fair_rate_ = 0;
   TimePoint fair_rate_end_time_ = TimePoint::min();

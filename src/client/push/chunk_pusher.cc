@@ -83,15 +83,6 @@ void ChunkPusher::EnqueueDeferredChunks() {
   EnqueueChunks(std::exchange(deferred_chunks_, {}));
 }
 
-void ChunkPusher::Resume() {
-  resume_time_ = TimePoint::min();
-  resumed_.NotifyAll();
-}
-
-Task<> ChunkPusher::WaitUntilResumed() {
-  if (GetTime() < resume_time_) co_await AwaitUntil(resume_time_, resumed_.Wait());
-}
-
 void ChunkPusher::Stop() {
   scope_.CancelAll();
   queue_.clear();
@@ -99,7 +90,6 @@ void ChunkPusher::Stop() {
 }
 
 Task<> ChunkPusher::DispatchBatches() {
-  co_await WaitUntilResumed();
   while (!queue_.empty()) {
     PendingChunkList chunks;
     uint64_t byte_count = 0;

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "async/notifier.h"
 #include "async/semaphore.h"
 #include "base/decaying_sum.h"
 #include "client/journal/journal.h"
@@ -34,10 +33,6 @@ class ChunkPusher {
   // A caller waits for a commit. The next uploads are then not delayed to share log entries.
   void RecordWaiter() { waiter_time_ = GetTime(); }
 
-  // Starts no upload until `resume_time` or the next call of Resume.
-  void PauseUntil(TimePoint resume_time) { resume_time_ = resume_time; }
-  void Resume();
-  Task<> WaitUntilResumed();
   // Cancels all uploads. The chunks stay unsettled.
   void Stop();
 
@@ -70,9 +65,7 @@ class ChunkPusher {
   size_t unreadable_chunk_count_ = 0;
   Status last_read_error_;
   bool is_dispatching_ = false;
-  TimePoint resume_time_ = TimePoint::min();
   TimePoint waiter_time_ = TimePoint::min();
-  Notifier resumed_;
   TaskScope scope_;
 };
 

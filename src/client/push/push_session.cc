@@ -98,7 +98,6 @@ Task<Status> PushSession::WaitForWriteCapacity(const ShardPipeline& shard,
 
 // A writer that waits for the backlog to shrink cannot enlarge any batch.
 void PushSession::LimitPrepareDelays() {
-  pusher_.Resume();
   for (auto& [id, shard] : shards_) shard.LimitPrepareDelay();
 }
 

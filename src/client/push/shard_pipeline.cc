@@ -99,6 +99,10 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   std::erase_if(owned_inodes,
                 [&](OwnedInode owned) { return stays_owned && stays_owned(owned.inode); });
   for (const OwnedInode& owned : owned_inodes) inherited_inodes_.insert(owned.inode);
+  // The hosts of one job have their duplicates at the same positions. In the order of the journal,
+  // all would look those up at once, while the nodes' disks idle.
+  if (registration.is_mount_storm && !chunks.empty())
+    std::ranges::rotate(chunks, std::next(chunks.begin(), GenerateRandom() % chunks.size()));
   PushChunks(chunks);
   scope_.Spawn(RunCommitLoop());
   locked_inodes_ = std::move(registration.locked_inodes);
@@ -106,7 +110,6 @@ void ShardPipeline::StartReplay(RegisterReply registration,
 }
 
 Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
-  co_await pusher_.WaitUntilResumed();
   if (!(co_await WaitUntilCommitted(last_sequence_)).ok()) co_return;
   if (registration.has_earlier_prepares || !registration.owned_inodes.empty()) {
     next_commit_.release_earlier_prepares = registration.has_earlier_prepares;
@@ -396,7 +399,6 @@ void ShardPipeline::AddBacklog(HostStatus& status) const {
 Task<Status> ShardPipeline::WaitUntil(std::function<bool()> condition) {
   while (!condition()) {
     HIVEFS_CO_TRY(failure_.status());
-    pusher_.Resume();
     co_await progress_.Wait();
   }
   co_return Status();
@@ -435,7 +437,6 @@ Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence, CommitWaiter w
 }
 
 Task<> ShardPipeline::WaitUntilSyncedRecordsCommit() {
-  pusher_.Resume();
   ExpediteChunks();
   const auto is_undeliverable = [](const auto& chunk) {
     return chunk->state == PendingChunkState::kLost || chunk->IsUnreadable();

@@ -13,23 +13,19 @@ namespace {
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kMountSalvageTimeout = 10s;
 constexpr Duration kOtherJournalCheckInterval = 60s;
-constexpr Duration kMaxReplayDelay = 5s;
+// Nodes may delay a replay for other hosts while it can still end this long after the mount's
+// start.
+constexpr Duration kDelayedReplayDuration = 7s;
 constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
 
-// Spreads the replays of a storm over the time that they can spare
-// (journal/decisions/167-replay-spreading.md).
-Duration ChooseReplayDelay(const ShardRegistrations& registrations, uint64_t backlog_bytes) {
-  const auto reports_storm = [](const auto& entry) { return entry.second.is_mount_storm; };
-  const Duration spare_time =
-      kMaxReplayDelay - (static_cast<int64_t>(backlog_bytes / kMiB) * kReplayTimePerMiB);
-  if (spare_time <= 0s || std::ranges::none_of(registrations, reports_storm)) return {};
-  return Duration(GenerateRandom() % spare_time.count());
+Duration ComputeSpareTime(TimePoint start_time, uint64_t backlog_bytes) {
+  const Duration required_time = static_cast<int64_t>(backlog_bytes / kMiB) * kReplayTimePerMiB;
+  return std::max<Duration>(start_time + kDelayedReplayDuration - required_time - GetTime(), 0s);
 }
 
 }  // namespace
 
-Task<Status> JournalSupervisor::Start() {
-  const TimePoint start_time = GetTime();
+Task<Status> JournalSupervisor::Start(TimePoint start_time) {
   CreateSession(0);
   JournalRecovery recovery = journal_.TakeRecovery();
   mount_nonces_ = recovery.mount_nonces;
@@ -56,10 +52,6 @@ Task<Status> JournalSupervisor::Start() {
   // All shards hold their journal space before any releases some.
   for (auto& [id, shard] : session.shards())
     shard.LoadRecoveredRecords(std::move(contents.records[id]));
-  if (!recovery.records.empty()) {
-    session.pusher().PauseUntil(
-        start_time + ChooseReplayDelay(registrations, session.throttle().GetBacklogBytes()));
-  }
   StartShards(std::move(registrations));
   if (!recovery.records.empty()) scope_.Spawn(ReportReplay(recovery.records.size(), start_time));
   scope_.Spawn(SalvageWhenFenced());
@@ -159,11 +151,11 @@ Task<Status> JournalSupervisor::AcknowledgeUnreachableMounts() {
 
 Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {
   const std::shared_ptr<PushSession> session = pipeline_.session().shared_from_this();
-  session->pusher().uploader().SetReplaying(true);
-  co_await session->pusher().WaitUntilResumed();
-  if (!session->failure().status().ok()) co_return;
+  session->pusher().uploader().StartReplay([start_time, &throttle = session->throttle()] {
+    return ComputeSpareTime(start_time, throttle.GetBacklogBytes());
+  });
   if (!(co_await pipeline_.WaitUntilAllCommitted()).ok()) co_return;
-  session->pusher().uploader().SetReplaying(false);
+  session->pusher().uploader().EndReplay();
   spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
 }
 

@@ -36,7 +36,8 @@ class JournalSupervisor {
   // Gives the pipeline its first session before it suspends. Then registers with all shards,
   // waiting about a second at most for unavailable ones. The replay continues in the background,
   // and so does a salvage that takes long.
-  Task<Status> Start();
+  // `start_time` is that of the mount, before it has read the journal.
+  Task<Status> Start(TimePoint start_time = GetTime());
   // Whether changes from before this journal's creation may be in another journal of the host whose
   // mount does not answer. It asks the shards only while Journal::WatchesOtherJournals.
   Task<Result<bool>> HasUnreachableChanges();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "async/semaphore.h"
+#include "async/wait.h"
 #include "simulation/simulation_test.h"
 
 namespace hivefs {
@@ -42,6 +43,42 @@ TEST_F(TransferCreditsTest, SmallRequestOvertakesTheFirstRequestsOfOtherHosts) {
   const auto small_request = credits.Acquire("bystander", kKiB, 0);
   first.reset();
   EXPECT_OK(Await(small_request));
+}
+
+TEST_F(TransferCreditsTest, AHostWithinItsBurstOvertakesReplays) {
+  TransferCredits credits(kMiB);
+  TransferCredit held = TakeValue(Await(credits.Acquire("first", kMiB, 0)));
+  std::vector<Future<Result<TransferCredit>>> replays;
+  while (replays.size() < 300) {
+    replays.push_back(credits.Acquire(std::to_string(replays.size()), 128 * kKiB, 0, kNoDeadline,
+                                      {}, /*replay_deadline=*/GetTime()));
+  }
+  std::vector<Future<Result<TransferCredit>>> requests;
+  while (requests.size() < 8) requests.push_back(credits.Acquire("bystander", 32 * kKiB, 0));
+  held.reset();
+  for (const auto& request : requests) EXPECT_TRUE(Await(AwaitFor(1s, request)).has_value());
+}
+
+TEST_F(TransferCreditsTest, AWriterAndReplaysWithSpareTimeGetEqualRates) {
+  TransferCredits credits(4 * kMiB);
+  std::map<std::string, int> grant_counts;
+  const auto upload_repeatedly = [&](std::string host_name) -> Task<> {
+    while (true) {
+      std::optional<TimePoint> replay_deadline;
+      if (host_name != "writer") replay_deadline = GetTime() + 5s;
+      const TransferCredit credit =
+          *co_await credits.Acquire(host_name, kMiB / 4, 0, kNoDeadline, {}, replay_deadline);
+      ++grant_counts[host_name];
+      co_await SleepFor(10ms);
+    }
+  };
+  TaskScope scope;
+  for (int count = 0; count < 20; ++count) {
+    for (const char* host_name : {"writer", "1", "2", "3", "4"})
+      scope.Spawn(upload_repeatedly(host_name));
+  }
+  simulator_.RunFor(1s);
+  for (const auto& [host_name, count] : grant_counts) EXPECT_NEAR(count, 320, 20) << host_name;
 }
 
 TEST_F(TransferCreditsTest, OverdueRequestsGetThreeQuartersOfTheBytes) {

@@ -53,11 +53,9 @@ class ManyHostsTest : public OpenFileFixture<SimulationTest> {
   size_t last_reader_index_ = 0;
 };
 
-TEST_F(ManyHostsTest, AStormSpreadsItsReplaysOverFiveSeconds) {
+TEST_F(ManyHostsTest, AStormOfSmallJournalsEndsAtOnce) {
   StartReplayStorm();
-  simulator_.RunFor(2500ms);
-  EXPECT_NEAR(CountReplayingHosts(), 11, 7);
-  simulator_.RunFor(3s);
+  simulator_.RunFor(500ms);
   EXPECT_EQ(CountReplayingHosts(), 0);
 }
 
