@@ -4,7 +4,6 @@
 #include "control/placer.h"
 #include "io/credentials.h"
 #include "protocol/chunk_layout.h"
-#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -49,32 +48,6 @@ Status CheckLayout(const PoolLayout& layout) {
     HIVEFS_TRY(CheckNewNode(layout.nodes[index], std::span(layout.nodes).first(index)));
   }
   return {};
-}
-
-void PlaceShards(const ShardMap& map, std::span<ShardInfo> shards, const std::set<NodeId>& nodes) {
-  Placer placer(map, shards, nodes);
-  placer.AssignReplicas();
-  placer.BalanceLeaders();
-}
-
-// The shards of a leader share socket writes and wakeups only if they have the same followers. So
-// this places a few shards for each leader, and repeats their voters over the other chunk shards.
-// It leaves the shards of an incomplete repetition without voters.
-void AssignFollowerSets(ShardMap& map, const std::set<NodeId>& nodes) {
-  std::vector<ShardInfo>& shards = map.chunk_shards;
-  // With this many sets, a node shares data with about all others, which rebuild it after a
-  // failure.
-  const size_t base_count = GetMaxBaseVoterCount(map, shards.front());
-  const size_t pair_count = base_count * (base_count - 1);
-  size_t set_count = (nodes.size() + pair_count - 1) / pair_count;
-  if (const char* value = getenv("X_SETS")) set_count = atoi(value);
-  const size_t period = set_count * nodes.size();
-  if (period == 0 || shards.size() < 2 * period) return;
-  PlaceShards(map, std::span(shards).first(period), nodes);
-  for (size_t index = period; index < shards.size() / period * period; ++index) {
-    shards[index].nodes = shards[index - period].nodes;
-    shards[index].positions = shards[index - period].positions;
-  }
 }
 
 }  // namespace
@@ -135,8 +108,11 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
   }
   map.chunking.mean_size = chunk_size;
   map.chunking.min_size = chunk_size / 2;
-  AssignFollowerSets(map, node_ids);
-  for (const std::span<ShardInfo> shards : GetShardsByKind(map)) PlaceShards(map, shards, node_ids);
+  for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+    Placer placer(map, shards, node_ids);
+    placer.AssignReplicas();
+    placer.BalanceLeaders();
+  }
   return map;
 }
 
