@@ -177,9 +177,7 @@ void TransferCredits::ExpediteHost(const std::string& host_name, Duration durati
 
 Duration TransferCredits::GetMeanWait() const {
   const MutexLock lock(state_->mutex);
-  // A wait for the schedule of replays is no congestion.
-  if (state_->waiters.empty() || state_->IsDelayedReplay(state_->waiters.begin()->second))
-    return {};
+  if (state_->waiters.empty()) return {};
   const TimePoint now = GetTime();
   Duration sum{};
   for (const auto& [order, waiter] : state_->waiters) sum += now - waiter.request_time;
