@@ -31,7 +31,7 @@ machine's processors in the second runs of 2 sets and of 1.
 "Unlimited" differs from 4814538e only in ways that do not affect this processor, so their 3% difference shows the noise. Two sets save 6% to 8%. The number of Raft messages does not change: about 18,000 appends and
 19,000 other messages for each GB. Three nodes need 70,000 segments, which are mostly the bytes themselves.
 
-On four busy cores, one set had saved 22%. Those nodes wrote a sixth as fast, and nearly every append had its own socket write. At the full rate, a tick already merges several.
+In one run on four busy cores, one set had saved 22%. Those nodes wrote a sixth as fast, and needed 40,000 appends in 27,000 socket writes for each GB, so there was more to merge.
 
 ## The costs
 
