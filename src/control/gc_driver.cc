@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "async/semaphore.h"
 #include "protocol/chunk_admin.h"
 #include "protocol/metadata_admin.h"
 #include "protocol/references.h"
@@ -23,6 +24,8 @@ constexpr Duration kMinLowSpacePause = 1s;
 constexpr Duration kMinBusyLowSpacePause = 100ms;
 // A pass that waits for a silent host must not delay the epoch.
 constexpr Duration kEarlyReapTimeout = 200ms;
+constexpr size_t kMaxPullsPerNode = 4096;
+constexpr size_t kMaxCollectingShardsPerNode = 16;  // Each merges up to 6 MB of deltas.
 
 struct ShardEpochs {
   uint64_t max_delivered_epoch = 0;  // Over all chunk shards, counting a partial delivery.
@@ -65,6 +68,27 @@ Status CheckShardEpochs(const ShardEpochs& epochs, uint64_t epoch) {
         epoch, epochs.max_delivered_epoch, shard, sealed_epoch);
   }
   return {};
+}
+
+// A chunk shard pulls from all metadata shards at once, which takes about 10 KB for each. So only a
+// few of the shards that prefer the same leader collect together.
+Task<Status> CollectChunkShards(ShardRouter& router, const ShardMap& map, uint64_t epoch) {
+  const size_t slot_count = std::clamp<size_t>(kMaxPullsPerNode / map.metadata_shards.size(), 2,
+                                               kMaxCollectingShardsPerNode);
+  std::map<NodeId, Semaphore> slots;
+  const auto collect_shard = [&](const ShardInfo& shard) -> Task<Status> {
+    Semaphore& node_slots = slots.try_emplace(shard.nodes.front(), slot_count).first->second;
+    const Semaphore::Permit slot = co_await node_slots.Acquire();
+    std::vector<ShardInfo> shards{shard};
+    co_return (
+        co_await CallShardsOrDescendants(router, std::move(shards), CollectChunksRequest{epoch}))
+        .status();
+  };
+  std::vector<Task<Status>> calls;
+  calls.reserve(map.chunk_shards.size());
+  for (const ShardInfo& shard : map.chunk_shards) calls.push_back(collect_shard(shard));
+  for (const Status& outcome : co_await AwaitAll(std::move(calls))) HIVEFS_CO_TRY(outcome);
+  co_return Status();
 }
 
 }  // namespace
@@ -264,8 +288,7 @@ Task<Status> GcDriver::RunEpoch() {
                 [&](const ShardInfo& shard) { return epochs.sealed_epochs.at(shard.id) == epoch; });
   HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, unsealed_shards, SealRequest{epoch, is_recount})));
-  HIVEFS_CO_TRY(
-      co_await CallShardsOrDescendants(router_, map->chunk_shards, CollectChunksRequest{epoch}));
+  HIVEFS_CO_TRY(co_await CollectChunkShards(router_, *map, epoch));
   HIVEFS_CO_TRY(co_await state_.CommitGcProgress({epoch, epoch}));
   finished_recount_count_ = recount_count;
   co_return Status();

@@ -63,8 +63,7 @@ def test_a_gc_epoch_with_many_shards_keeps_the_memory_limit(start_cluster):
     cluster.wait_until_healthy(300)
     idle_peak = measure_peak_heap(cluster, "node-0", lambda: time.sleep(1))
     peak = measure_peak_heap(cluster, "node-0", cluster.collect_garbage)
-    with expect_known_issue("an epoch needs memory for each pair of shards", is_race=True):
-        assert peak < idle_peak + 256
+    assert peak < idle_peak + 256
 
 
 def crash_owner(cluster, index):
