@@ -78,8 +78,10 @@ Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer 
                        .checksum = header.checksum});
   }
   if (records.empty()) co_return Status();
+  ContainerWriterSet& writers =
+      shard_.IsHolder() ? shard_.node.ingest_writers : shard_.node.surplus_writers;
   const AppendedRecords appended =
-      HIVEFS_CO_TRY(co_await shard_.node.ingest_writers.AppendRecords(std::move(records)));
+      HIVEFS_CO_TRY(co_await writers.AppendRecords(std::move(records)));
   std::vector<StagedCopy>& copies = staged_[log_index];
   for (size_t index = 0; index < hashes.size(); ++index) {
     copies.push_back(

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kNearlyFullCompactionInterval = 200ms;
 constexpr Duration kEpochAfterLossTimeout = 3s;
+constexpr uint64_t kMaxConcurrentMergeBytes = 32 * kMiB;
+constexpr uint64_t kMinMergeBytes = kMaxConcurrentMergeBytes / 32;  // Each merge has buffers.
 // A disk that fails this many checks in a row gets no more writes until the node restarts.
 constexpr int kMaxFailedCheckCount = 5;
 
@@ -117,8 +119,7 @@ class ChunkStoreImpl final : public ChunkStore {
   }
 
   void AddDisk(std::string directory, DiskSpace space) override {
-    node_.ingest_writers.AddWriter();
-    node_.background_writers.AddWriter();
+    for (ContainerWriterSet* writers : node_.ListWriterSets()) writers->AddWriter();
     node_.containers.AddDisk(std::move(directory), space);
     scope_.Spawn(MonitorDisk(node_.containers.GetDiskCount() - 1));
   }
@@ -206,15 +207,7 @@ class ChunkStoreImpl final : public ChunkStore {
       has_progressed = node_.GetCounters().repaired_bytes != repaired_bytes;
     }
     const TimePoint merge_time = GetTime();
-    for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
-      if (node_.runs.IsRemovalDue())
-        co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
-      co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
-        co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
-        co_return Unit{};
-      });
-    }
-    co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
+    co_await CompactTables();
     spdlog::info("settling took {} ms, of which merging the chunk indexes took {} ms",
                  (GetTime() - start_time) / 1ms, (GetTime() - merge_time) / 1ms);
     if (status.ok()) status = compaction;
@@ -224,6 +217,31 @@ class ChunkStoreImpl final : public ChunkStore {
     for (const ChunkShardStatistics& shard : statistics.shards)
       reply.unrepairable_count += shard.unrepairable_count;
     co_return reply;
+  }
+
+  // A merge needs disk space, so only small tables are merged together. Their time is that of
+  // syncs.
+  Task<> CompactTables() {
+    const bool is_space_short = MeasureSpace().first_disk_level != FirstDiskLevel::kAvailable;
+    Semaphore merged_bytes(is_space_short ? 1 : kMaxConcurrentMergeBytes);
+    const auto compact_table = [&](ShardId id) -> Task<> {
+      const auto size = co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<uint64_t> {
+        co_return shard.GetContext().table.GetStoredBytes();
+      });
+      const Semaphore::Permit permit =
+          co_await merged_bytes.Acquire(std::max(size.value_or(0), kMinMergeBytes));
+      if (node_.runs.IsRemovalDue())
+        co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
+      co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
+        co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
+        co_return Unit{};
+      });
+    };
+    std::vector<Task<>> tasks;
+    for (const ShardId id : registry_.ListShards()) tasks.push_back(compact_table(id));
+    if (node_.runs.IsRemovalDue()) co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
+    co_await AwaitAll(std::move(tasks));
+    co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
   }
 
   // A removal that waits behind a refused upload is not committed, so GC has not seen it.

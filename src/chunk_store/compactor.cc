@@ -146,7 +146,8 @@ Task<> ContainerCompactor::CheckpointContainers() {
     node_.containers.MarkCheckpointed(container.id);
   }
   store_.Write(batch);
-  const uint64_t group_count = node_.ingest_writers.GetGroupCount();
+  const uint64_t group_count =
+      node_.ingest_writers.GetGroupCount() + node_.surplus_writers.GetGroupCount();
   if (group_count > flushed_group_count_ + kMaxUnflushedGroupCount &&
       (co_await store_.Flush()).ok()) {
     flushed_group_count_ = group_count;
@@ -226,8 +227,7 @@ void ContainerCompactor::SealDueContainers(double max_live_fraction, bool only_d
         !IsDue(container, max_live_fraction)) {
       continue;
     }
-    node_.ingest_writers.SealContainer(container.id);
-    node_.background_writers.SealContainer(container.id);
+    for (ContainerWriterSet* writers : node_.ListWriterSets()) writers->SealContainer(container.id);
   }
 }
 
@@ -282,8 +282,7 @@ Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
   const uint64_t failure_count = node_.background_writers.GetFailedLaterAppendCount();
   for (const ContainerSummary& container : table.ListContainers()) {
     if (!container.is_on_first_disk || !container.is_pinned) continue;
-    node_.ingest_writers.SealContainer(container.id);
-    node_.background_writers.SealContainer(container.id);
+    for (ContainerWriterSet* writers : node_.ListWriterSets()) writers->SealContainer(container.id);
   }
   uint64_t evacuated_bytes = 0;
   for (const ContainerSummary& container : table.ListContainers()) {

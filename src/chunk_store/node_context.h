@@ -11,6 +11,7 @@
 #include "chunk_store/read_cache.h"
 #include "chunk_store/repair_order.h"
 #include "chunk_store/repair_space.h"
+#include "chunk_store/repair_window.h"
 #include "chunk_store/space_monitor.h"
 #include "chunk_store/table/run_directory.h"
 #include "chunk_store/transfer_credits.h"
@@ -53,6 +54,9 @@ class ChunkNodeContext {
     const MutexLock lock(counters_mutex_);
     counters_.*counter += amount;
   }
+  std::array<ContainerWriterSet*, 3> ListWriterSets() {
+    return {&ingest_writers, &background_writers, &surplus_writers};
+  }
   ChunkStoreCounters GetCounters() {
     const MutexLock lock(counters_mutex_);
     return counters_;
@@ -68,11 +72,15 @@ class ChunkNodeContext {
   RunDirectory runs{temporary_space, options.index_directory};
   ContainerWriterSet ingest_writers{containers};
   ContainerWriterSet background_writers{containers};  // Repair and compaction.
+  // For the attachments of a voter that is no holder. It drops those copies soon, and a container
+  // without lasting ones then needs no compaction.
+  ContainerWriterSet surplus_writers{containers};
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
   // When a host last read or stored chunks, other than for the replay of its journal.
   std::atomic<TimePoint> foreground_request_time = TimePoint::min();
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};
+  RepairWindow repair_window{options.memory_bytes / 8};  // The capacity of `repair_credits`.
   NodeReadCache cache{options.memory_bytes / 6};
   SpaceMonitor space{router, node_statuses};
   RepairSpace repair_space{containers};

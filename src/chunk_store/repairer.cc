@@ -3,16 +3,20 @@
 #include "base/checksum.h"
 #include "chunk_store/coding/record_repair.h"
 #include "chunk_store/holder_monitor.h"
+#include "chunk_store/node_tick.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
 constexpr size_t kScanPageCount = 512;
+constexpr size_t kFirstSurplusPageCount = 16;
 constexpr size_t kReconcilePageCount = 2048;
-constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
+constexpr uint64_t kRepairBatchBytes = RepairWindow::kBatchBytes;
 constexpr uint64_t kMinRepairBatchBytes = 128 * kKiB;
 constexpr Duration kSlowRepairBatchDuration = 200ms;
+constexpr Duration kShortQueueDelay = 50ms;
+constexpr Duration kLongQueueDelay = kSlowRepairBatchDuration / 2;
 constexpr int kRepairPauseFactor = 7;
 constexpr int kBypassedPauseFactor = 3;
 constexpr Duration kBypassRetention = 1s;
@@ -21,10 +25,15 @@ constexpr Duration kMaxRepairPause = 3s;
 // briefly.
 constexpr uint64_t kRepairOverheadBytes = 8 * kKiB;
 constexpr size_t kConcurrentRepairCount = 4;
+// One shard whose sources are all silent must not hold the node's whole window.
+constexpr size_t kMinWindowBatchCount = kConcurrentRepairCount + 2;
 constexpr Duration kRepairReadTimeout = 20s;
 constexpr Duration kConfirmationCatchUpTimeout = 500ms;
+// Every few flushes make the key-value store compact, so the shards of a node share them.
+constexpr Duration kBackgroundFlushInterval = 250ms;
 constexpr Duration kUrgentRetryTimeout = 15s;
-constexpr Duration kUrgentRetryInterval = 50ms;
+constexpr Duration kMinUrgentRetryInterval = 50ms;
+constexpr Duration kMaxUrgentRetryInterval = 250ms;
 constexpr Duration kRepairOrderPollInterval = 20ms;
 constexpr Duration kSourceCountInterval = 250ms;
 
@@ -52,6 +61,17 @@ bool NeedsShortBatches(const ChunkNodeContext& node) {
           std::ranges::any_of(map->nodes, &NodeInfo::is_slow));
 }
 
+// A node whose link is slow, or that is late for commits, repairs one batch at a time. An entry
+// then waits behind one short batch at most.
+void UpdateRepairCredits(ChunkNodeContext& node, bool is_urgent) {
+  const bool is_slow = NeedsShortBatches(node);
+  const bool is_serial = is_slow && (node.slow_repair_batch_bytes < kRepairBatchBytes ||
+                                     (IsBypassed(node) && !IsMarkedSlow(node) && !is_urgent));
+  const uint64_t window_bytes =
+      node.repair_window.GetBytes((is_slow ? 1 : kMinWindowBatchCount) * kRepairBatchBytes);
+  node.repair_credits.SetCapacity(is_serial ? 1 : window_bytes);
+}
+
 // Leaves `round_trip_time` unchanged if no other replica answers.
 Task<> MeasureRoundTrip(ChunkShardContext& shard, Duration& round_trip_time) {
   const std::shared_ptr<const ShardMap> map = shard.GetShardMap();
@@ -71,14 +91,15 @@ Task<> MeasureRoundTrip(ChunkShardContext& shard, Duration& round_trip_time) {
 Task<std::vector<bool>> VerifyOnAllHolders(ChunkShardContext& shard,
                                            std::vector<ChunkHash> hashes) {
   std::vector<bool> is_confirmed = co_await shard.ConfirmHolderCopies(
-      hashes, /*needs_all_holders=*/true, /*verifies_copies=*/false);
+      hashes, /*needs_all_holders=*/true, /*verifies_copies=*/false, /*is_background=*/true);
   std::vector<ChunkHash> held_hashes;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (is_confirmed[index]) held_hashes.push_back(hashes[index]);
   }
   if (held_hashes.empty()) co_return is_confirmed;
   const std::vector<bool> is_intact =
-      co_await shard.ConfirmHolderCopies(std::move(held_hashes), /*needs_all_holders=*/true);
+      co_await shard.ConfirmHolderCopies(std::move(held_hashes), /*needs_all_holders=*/true,
+                                         /*verifies_copies=*/true, /*is_background=*/true);
   for (size_t index = 0, held_index = 0; index < hashes.size(); ++index) {
     if (is_confirmed[index]) is_confirmed[index] = is_intact[held_index++];
   }
@@ -95,13 +116,20 @@ ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
 Task<Status> ChunkRepairer::RunUrgentPasses() {
   ++urgent_pass_count_;
   const absl::Cleanup end_urgency = [this] { --urgent_pass_count_; };
-  Status status = co_await RunPass();
-  for (const TimePoint deadline = GetTime() + kUrgentRetryTimeout;
-       status.code() == ErrorCode::kTimeout && GetTime() < deadline;) {
-    co_await SleepFor(kUrgentRetryInterval);
-    status = co_await RunPass();
+  uint64_t min_pending_count = UINT64_MAX;
+  TimePoint deadline;
+  for (Duration interval = kMinUrgentRetryInterval;;
+       interval = std::min(2 * interval, kMaxUrgentRetryInterval)) {
+    const Status status = co_await RunPass();
+    const uint64_t pending_count =
+        shard_.copies.GetRepairCount() + (shard_.IsHolder() ? 0 : shard_.copies.GetCopyCount());
+    if (pending_count < min_pending_count) {
+      min_pending_count = pending_count;
+      deadline = GetTime() + kUrgentRetryTimeout;
+    }
+    if (status.code() != ErrorCode::kTimeout || GetTime() >= deadline) co_return status;
+    co_await SleepFor(interval);
   }
-  co_return status;
 }
 
 Task<Status> ChunkRepairer::RunPass() {
@@ -158,7 +186,13 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
   for (const ChunkHash& hash : request.hashes)
     reply.is_held.push_back(shard_.HoldsRecord(hash, shard_.GetAssignment(hash)) ? 1 : 0);
   // A flush delays the whole node, and a reply that confirms nothing needs none.
-  if (reply.holds_all_chunks || std::ranges::count(reply.is_held, 1) > 0) co_await FlushRepairs();
+  if (!reply.holds_all_chunks && std::ranges::count(reply.is_held, 1) == 0) co_return reply;
+  if (request.is_background.value_or(false)) {
+    if (!request.verifies_copies) co_return reply;
+    if (flushed_batch_count_ != shard_.installed_batch_count)
+      co_await SleepUntil(GetNextNodeTick(shard_.node.options.node, kBackgroundFlushInterval));
+  }
+  co_await FlushRepairs();
   co_return reply;
 }
 
@@ -238,14 +272,10 @@ Task<> ChunkRepairer::DrainRepairQueue() {
       while (urgent_pass_count_ == 0 && shard_.node.repair_order.MustYield(source_count_))
         co_await SleepFor(kRepairOrderPollInterval);
       co_await shard_.table.WaitForMemtableSpace();
-      // Repaired bytes share their connections with the log. So a slow node takes all credits for
-      // each batch, and an entry waits behind one short batch at most.
       ChunkNodeContext& node = shard_.node;
+      const Result<TransferCredit> credit = co_await AcquireCredit(std::min(
+          kRepairBatchBytes, shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index)));
       const bool is_slow = NeedsShortBatches(node);
-      const Result<TransferCredit> credit = co_await AcquireCredit(
-          is_slow ? node.options.memory_bytes
-                  : std::min(kRepairBatchBytes,
-                             shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index)));
       const uint64_t batch_bytes =
           is_slow ? node.slow_repair_batch_bytes.load() : kRepairBatchBytes;
       std::vector<ChunkHash> hashes = shard_.copies.ListRepairs(
@@ -254,6 +284,7 @@ Task<> ChunkRepairer::DrainRepairQueue() {
       cursor = hashes.back();
       const TimePoint start_time = GetTime();
       co_await RepairChunks(std::move(hashes));
+      UpdateRepairCredits(node, urgent_pass_count_ != 0);
       // Without a mark, commits need this slow link, so they get most of its time.
       if (is_slow && !IsMarkedSlow(node) && urgent_pass_count_ == 0 &&
           node.slow_repair_batch_bytes == kMinRepairBatchBytes) {
@@ -274,6 +305,7 @@ Task<> ChunkRepairer::DrainRepairQueue() {
 
 Task<Result<TransferCredit>> ChunkRepairer::AcquireCredit(uint64_t byte_count) {
   const auto wait = shard_.node.repair_order.BeginWait(source_count_);
+  UpdateRepairCredits(shard_.node, urgent_pass_count_ != 0);
   co_return co_await shard_.node.repair_credits.Acquire({}, byte_count, 0);
 }
 
@@ -312,9 +344,16 @@ Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
     refused_bytes_ += max_byte_count;
     co_return co_await DropDamagedCopies(std::move(hashes));
   }
+  const uint64_t batch_bytes =
+      std::min(hashes.size() * EstimateRepairBytes(shard_.index), kRepairBatchBytes);
+  const TimePoint start_time = GetTime();
   co_await FetchChunks(std::move(hashes), records);
   if (records.empty()) co_return;
   const uint64_t byte_count = co_await InstallRecords(std::move(records));
+  // No commit waits for a marked node.
+  const bool allows_long_queue = urgent_pass_count_ != 0 || IsMarkedSlow(shard_.node);
+  shard_.node.repair_window.RecordBatch(batch_bytes, start_time, GetTime(),
+                                        allows_long_queue ? kLongQueueDelay : kShortQueueDelay);
   reservation.reset();
   if (urgent_pass_count_ != 0) co_return;
   const auto wait = shard_.node.repair_order.BeginWait(source_count_);
@@ -457,23 +496,35 @@ Task<uint64_t> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> record
   co_return byte_count;
 }
 
+// A holder repairs in hash order, so the first copies are usually the first to become surplus.
+// Under load it lacks new chunks of every hash, so a second scan advances through the rest from
+// pass to pass.
 Task<> ChunkRepairer::DropSurplusCopies() {
+  const std::optional<ChunkHash> last_hash = co_await DropSurplusCopiesAfter(std::nullopt);
+  if (!last_hash) co_return;
+  surplus_cursor_ = co_await DropSurplusCopiesAfter(std::max(surplus_cursor_, last_hash));
+}
+
+// Every pass repeats the first request while a holder lags, so the pages start small.
+Task<std::optional<ChunkHash>> ChunkRepairer::DropSurplusCopiesAfter(
+    std::optional<ChunkHash> cursor) {
   const auto is_surplus = [this] {
     // A leaving replica is removed as a whole.
     return !shard_.IsHolder() &&
            std::ranges::count(shard_.GetShardInfo().nodes, shard_.node.options.node) > 0;
   };
-  std::optional<ChunkHash> cursor;
-  while (shard_.copies.GetCopyCount() > 0 && is_surplus()) {
+  for (size_t page_count = kFirstSurplusPageCount; shard_.copies.GetCopyCount() > 0 && is_surplus();
+       page_count = kScanPageCount) {
     co_await shard_.table.WaitForMemtableSpace();
-    const auto rows = co_await shard_.copies.ListLocations(cursor, kScanPageCount);
+    const auto rows = co_await shard_.copies.ListLocations(cursor, page_count);
     const std::vector<ChunkHash> hashes = GetRowHashes(rows);
     if (hashes.empty()) break;
     cursor = hashes.back();
     const std::vector<bool> is_confirmed = co_await VerifyOnAllHolders(shard_, hashes);
     const auto confirmed_count = std::ranges::count(is_confirmed, true);
     is_waiting_for_peer_ |= confirmed_count < std::ssize(hashes);
-    if (confirmed_count == 0 || !is_surplus()) break;
+    if (!is_surplus() || (confirmed_count == 0 && hashes.size() < page_count)) break;
+    if (confirmed_count == 0) co_return cursor;
     shard_.copies.MarkSparse();
     const auto batch = shard_.copies.BeginBatch();
     for (size_t index = 0; index < hashes.size(); ++index) {
@@ -485,6 +536,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
       }
     }
   }
+  co_return std::nullopt;
 }
 
 }  // namespace hivefs

@@ -21,7 +21,8 @@ class ChunkRepairer {
   // unrepairable chunks is left: kTimeout for a peer that is unreachable or behind, kNoSpace, or
   // the error of a write.
   Task<Status> RunPass();
-  // Runs passes with no rate limit, and retries for some seconds while they fail with kTimeout.
+  // Runs passes with no rate limit, and retries those that fail with kTimeout until some seconds
+  // have passed without progress.
   Task<Status> RunUrgentPasses();
   // Makes the locations of all repaired copies durable. A restart does not recover them.
   Task<> FlushRepairs();
@@ -49,6 +50,8 @@ class ChunkRepairer {
   // Returns the size of the installed chunks.
   Task<uint64_t> InstallRecords(std::vector<ContainerRecord> records);
   Task<> DropSurplusCopies();
+  // Returns the last hash of the first page of which it could drop no copy, or nullopt at the end.
+  Task<std::optional<ChunkHash>> DropSurplusCopiesAfter(std::optional<ChunkHash> cursor);
 
   ChunkShardContext& shard_;
   CopyReader& reader_;
@@ -63,6 +66,7 @@ class ChunkRepairer {
   uint64_t refused_bytes_ = 0;  // For lack of space.
   Status write_status_;
   uint64_t flushed_batch_count_ = 0;
+  std::optional<ChunkHash> surplus_cursor_;
 };
 
 }  // namespace hivefs

@@ -110,13 +110,16 @@ bool ChunkShardContext::HoldsRecord(const ChunkHash& hash,
 
 Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<ChunkHash> hashes,
                                                                bool needs_all_holders,
-                                                               bool verifies_copies) {
+                                                               bool verifies_copies,
+                                                               bool is_background) {
   RefreshPlacement();
   std::vector<bool> is_confirmed(hashes.size());
-  const ConfirmCopiesRequest request{.hashes = std::move(hashes),
-                                     .map_version = map_->version,
-                                     .applied_index = replica.GetAppliedIndex(),
-                                     .verifies_copies = verifies_copies};
+  const ConfirmCopiesRequest request{
+      .hashes = std::move(hashes),
+      .map_version = map_->version,
+      .applied_index = replica.GetAppliedIndex(),
+      .verifies_copies = verifies_copies,
+      .is_background = is_background ? Extension<bool>(true) : std::nullopt};
   std::vector<Task<Result<ConfirmCopiesReply>>> calls;
   calls.reserve(holders_.size());
   for (const NodeId holder : holders_) {

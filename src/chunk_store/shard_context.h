@@ -50,9 +50,10 @@ class ChunkShardContext {
   bool HoldsRecord(const ChunkHash& hash, const RecordAssignment& assignment) const;
   // For a replica that is no holder. Returns for each hash whether all holders, or with
   // `needs_all_holders` false any of them, have a durable copy under the present shard map.
-  // See also ConfirmCopiesRequest::verifies_copies.
+  // See also ConfirmCopiesRequest::verifies_copies and is_background.
   Task<std::vector<bool>> ConfirmHolderCopies(std::vector<ChunkHash> hashes, bool needs_all_holders,
-                                              bool verifies_copies = true);
+                                              bool verifies_copies = true,
+                                              bool is_background = false);
   Task<Result<ConfirmCopiesReply>> CallHolder(NodeInfo holder, ConfirmCopiesRequest request);
   Task<Status> ProposeCommand(ChunkCommand command, BufferList attachment = {});
 

@@ -165,6 +165,9 @@ struct ConfirmCopiesRequest {
   uint64_t map_version = 0;
   uint64_t applied_index = 0;
   bool verifies_copies = false;  // Reads each copy, and checks its checksum.
+  // No host waits for the reply, so the receiver may postpone the flush of its repairs. Without
+  // `verifies_copies` the reply is only a preview, and the copies need not be durable.
+  Extension<bool> is_background;
 };
 
 struct ChunkCopy {

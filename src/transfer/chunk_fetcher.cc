@@ -61,7 +61,7 @@ class ChunkFetcher::GroupRead {
 
   // For a repair, whose result only postpones the chunk, so it need not wait for a lost node.
   Task<> RunOnce() {
-    skips_lost_nodes_ = true;
+    is_repair_ = true;
     bool have_all_answered = co_await AskReplicas();
     // The first round of a coded read is not exhaustive, and any round may leave requests running.
     while (!pending_.empty() && (round_count_ == 1 || member_requests_.size() > 0))
@@ -112,6 +112,11 @@ class ChunkFetcher::GroupRead {
       const bool may_be_queued =
           GetTime() < start_time + kReplyProgressTimeout || IsReplyQueued(node);
       if (permit || !may_be_queued) co_return;
+      // Repairs fill the node's own link, so a second request would only double their bytes.
+      if (is_repair_ && IsReplyQueued(node)) {
+        co_await SleepFor(kMinHedgeDelay);
+        continue;
+      }
       permit = co_await fetcher_.AcquireHedgePermit(start_time, pending_.size());
     }
   }
@@ -154,7 +159,7 @@ class ChunkFetcher::GroupRead {
 
   Task<> EndRequest(const NodeInfo& node, Status status, bool is_exhaustive) {
     // A silent node may have the only intact copy. Only an operator can declare that it is gone.
-    const bool is_skipped = node.is_lost && (node.accepts_data_loss || skips_lost_nodes_);
+    const bool is_skipped = node.is_lost && (node.accepts_data_loss || is_repair_);
     if (is_exhaustive && (status.ok() || is_skipped)) ++answer_count_;
     if (!status.ok()) fetcher_.DemoteNode(node.id);
     ShardRouter& router = fetcher_.router_;
@@ -361,7 +366,7 @@ class ChunkFetcher::GroupRead {
   size_t answer_count_ = 0;
   uint64_t newest_map_version_ = 0;
   bool has_io_errors_ = false;
-  bool skips_lost_nodes_ = false;
+  bool is_repair_ = false;
   Notifier request_ended_;
 
   // Only for an erasure-coded shard.

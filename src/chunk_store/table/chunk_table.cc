@@ -469,8 +469,7 @@ Task<Result<ChunkTable::RunLayer>> ChunkTable::WriteRun(
 }
 
 Task<> ChunkTable::CompactTable(uint64_t live_row_count) {
-  if (SumRunBytes(0) + memtable_->GetLog().size() <=
-      SortedRun::kPageSize + (live_row_count * kMaxCompactBytesPerRow)) {
+  if (GetStoredBytes() <= SortedRun::kPageSize + (live_row_count * kMaxCompactBytesPerRow)) {
     co_return;
   }
   if (!CheckBackgroundStatus(co_await FlushMemtable())) flush_requested_.NotifyAll();

@@ -70,6 +70,7 @@ class ChunkTable {
 
   // Starts to load what a lookup of `hash` first reads into the processor's cache.
   void PrefetchFilters(const ChunkHash& hash) const;
+  uint64_t GetStoredBytes() const { return SumRunBytes(0) + memtable_->GetLog().size(); }
   // True if lookups may read the disk.
   bool ExceedsMemory() const { return SumRunBytes(0) > memory_.page_cache_bytes; }
   // Both read the pages of `hashes` concurrently, so that lookups do not wait for each in turn.
