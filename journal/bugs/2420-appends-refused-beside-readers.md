@@ -33,7 +33,7 @@ On Linux 6.1 under emulation, on a busy machine. No read had a wrong byte.
 | Load | Failed appends before | After |
 |---|---|---|
 | Two local appenders and a remote one, beside `pread`, `sendfile` and `splice` | 14 of 120 | 0 of 396 |
-| `O_RDWR` appenders on one host, of which one is killed repeatedly | 9 of 722 | 2 of over 8,000 |
+| `O_RDWR` appenders on one host, of which one is killed repeatedly | 9 of 722 | 5 of over 30,000 |
 
 ## Cost
 
@@ -44,7 +44,7 @@ On Linux 7.3 with the old kernels' rules (`setarch --uname-2.6`), on a busy mach
 | Median time of one of nine appends a second | 0.37 to 0.38 ms | 0.48 to 0.59 ms |
 | Appends a second without a pause | 34,600; 12,400; 11,000 | 16,800; 6,400; 9,700 |
 
-Without a reader nothing has changed. The first append after each read of the last page waits for a scan, which takes 5 to 30 ms.
+Without a reader nothing has changed. The first append after each read of the last page waits for a scan. The median hides that, because `tail` polls once a second; earlier measurements gave a scan 5 to 30 ms.
 
 Such an appender also has the limit of each direct descriptor: it [detaches a pinned page](2421-sole-writer-detaches-a-pinned-page.md) of a mapping whose descriptor opens after it. An appender that opened before the readers had that limit already.
 
@@ -53,6 +53,6 @@ Such an appender also has the limit of each direct descriptor: it [detaches a pi
 Cause 1 remains for an appender that is cached and takes turns with another host. That is a write-only one that opened while its host had the file open with `O_RDWR`, whose mapping a direct write could harm. It can also be an
 `O_RDWR` appender that has used a lock, and then writes without one. A waiting write that is killed still drops its pages without the inode lock.
 
-In one of 31 rounds with kills, a killed appender had not ended after 60 s. The emulator was starved at that time, by a load average near 200. The other rounds did not repeat that, and its cause is not known.
+In one of about 70 rounds with kills, a killed appender had not ended after 60 s. The emulator was starved at that time, by a load average near 200. The other rounds did not repeat that, and its cause is not known.
 
 **Tests.** `test_appends_beside_readers_get_no_eintr[plain]`; its case `cached` is an expected failure. `FileUpdaterTest.WriteWithinTheKernelsSizeIsNotRefused` and `DropOfAWithdrawnWriteTakesTheInodeLock`.
