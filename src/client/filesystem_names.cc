@@ -26,9 +26,8 @@ Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
   if (caller.permission_check) {
     caller.permission_check->creates_set_group_id_file = (operation.mode & S_ISGID) != 0;
   }
-  const HostInodePointer inode = HIVEFS_CO_TRY(co_await host.creator.CreateInode(
-      operation, caller.umask, open_flags.has_value(), caller.interrupt,
-      {.permission_check = caller.permission_check}));
+  const HostInodePointer inode = HIVEFS_CO_TRY(
+      co_await host.creator.CreateInode(operation, std::move(caller), open_flags.has_value()));
   CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
   if (open_flags) reply.file = host.handles.OpenNewFile(inode, *open_flags);
   co_return reply;

@@ -52,6 +52,7 @@ struct Caller {
   uint32_t umask = 0;       // Applied to a new inode unless the parent has a default ACL.
   InterruptFlag interrupt;  // May be null.
   std::optional<PermissionCheck> permission_check;  // Of a create, an open or a change.
+  int32_t thread_id = 0;                            // Only affects the placement of directories.
 };
 
 // Deadlines are readings of the main loop's clock. The kernel may cache a result for the time that

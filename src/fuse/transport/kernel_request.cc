@@ -55,7 +55,8 @@ KernelRequest::KernelRequest(SessionContext& context, fuse_req_t request, Kernel
       extras_(std::move(extras)),
       thread_id_(fuse_req_ctx(request)->pid) {
   const fuse_ctx& process = *fuse_req_ctx(request);
-  caller_ = {.uid = process.uid, .gid = process.gid, .umask = process.umask};
+  caller_ = {
+      .uid = process.uid, .gid = process.gid, .umask = process.umask, .thread_id = thread_id_};
 }
 
 KernelRequest::~KernelRequest() {

@@ -282,6 +282,21 @@ TEST_P(NewDirectoryOrderTest, ConcurrentProgramsCreateMostDirectoriesOnOneShard)
   EXPECT_GE(shared_count, kDirectoryCount * 3 / 4);
 }
 
+TEST_P(NameOrderTest, ThreadsThatQueueForOneParentShareAShard) {
+  constexpr int kThreadCount = 7;
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    for (int thread_id = 1; thread_id <= kThreadCount; ++thread_id) {
+      HIVEFS_CO_TRY(co_await mount.filesystem().MakeNode({.thread_id = thread_id}, kRootInode,
+                                                         fmt::format("new-{}", thread_id),
+                                                         S_IFDIR | 0755, 0));
+    }
+    co_return Status();
+  });
+  for (int thread_id = 2; thread_id <= kThreadCount; ++thread_id) {
+    EXPECT_EQ(FindShard(fmt::format("/new-{}", thread_id)), FindShard("/new-1")) << thread_id;
+  }
+}
+
 TEST_P(NewDirectoryOrderTest, OneProgramSpreadsItsDirectoriesOverTheShards) {
   constexpr int kDirectoryCount = 64;
   int change_count = 0;

@@ -11,15 +11,18 @@ namespace hivefs {
 namespace {
 
 constexpr uint32_t kGrantedSerialCount = 1U << 16;
+// A mkdir that follows another thread's within this time has probably waited for it, at the
+// kernel's lock of the parent. The two programs are concurrent, although the first has no record
+// yet.
+constexpr Duration kMaxQueuedCallDelay = 1ms;
 
 }  // namespace
 
-Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operation, uint32_t umask,
-                                                         bool is_opening, InterruptFlag interrupt,
-                                                         NameConditions conditions) {
+Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operation, Caller caller,
+                                                         bool is_opening) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await context_.reader.GetKnownDirectory(operation.parent));
-  NameChange change(context_, std::move(interrupt), std::move(conditions));
+  NameChange change(context_, caller.interrupt, {.permission_check = caller.permission_check});
   HIVEFS_CO_TRY(co_await change.LockInodes(operation, {.parent = parent}));
   // A new directory in an unowned one can go to another shard, which spreads the load.
   if (!S_ISDIR(operation.mode) && context_.order.MayDefer()) {
@@ -27,12 +30,21 @@ Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operati
   }
   if (change.CanJournal() && IsKnownEntry(*parent, operation.name, nullptr)) {
     HostInodePointer inode =
-        HIVEFS_CO_TRY(co_await TryCreateByRecord(change, operation, umask, is_opening));
+        HIVEFS_CO_TRY(co_await TryCreateByRecord(change, operation, caller.umask, is_opening));
     if (inode) co_return inode;
   }
-  operation.umask = umask;
+  operation.umask = caller.umask;
   operation.acquire = is_opening || S_ISDIR(operation.mode);
-  co_return co_await CreateByRequest(change, std::move(operation), is_opening);
+  if (!S_ISDIR(operation.mode))
+    co_return co_await CreateByRequest(change, std::move(operation), is_opening);
+  if (caller.thread_id != last_directory_.thread_id &&
+      GetTime() < last_directory_.time + kMaxQueuedCallDelay) {
+    operation.inode = last_directory_.inode;
+  }
+  const HostInodePointer directory =
+      HIVEFS_CO_TRY(co_await CreateByRequest(change, std::move(operation), is_opening));
+  last_directory_ = {directory->id(), caller.thread_id, GetTime()};
+  co_return directory;
 }
 
 Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& change,

@@ -14,9 +14,8 @@ class InodeCreator {
 
   // Returns once the operation is durable. With `is_opening`, the host owns the new file, and only
   // a SyncMode makes the record durable.
-  Task<Result<HostInodePointer>> CreateInode(CreateOperation operation, uint32_t umask,
-                                             bool is_opening, InterruptFlag interrupt,
-                                             NameConditions conditions);
+  Task<Result<HostInodePointer>> CreateInode(CreateOperation operation, Caller caller,
+                                             bool is_opening);
 
   // Makes the names of the hidden new files survive an eviction, which exports only records.
   Task<Status> SyncHiddenFiles();
@@ -25,6 +24,12 @@ class InodeCreator {
   struct SerialRange {
     uint64_t next = 0;
     uint64_t end = 0;
+  };
+
+  struct CreatedDirectory {
+    InodeId inode;
+    int32_t thread_id = 0;
+    TimePoint time;
   };
 
   // Returns nullptr if the operation must be a request.
@@ -38,6 +43,7 @@ class InodeCreator {
   NameChangeContext& context_;
   HostContext& host_;
   std::map<ShardId, SerialRange> serial_ranges_;
+  CreatedDirectory last_directory_;  // Of those that a request has created.
   // The ordering records of hidden new files.
   size_t unjournaled_record_count_ = 0;
   Notifier records_journaled_;

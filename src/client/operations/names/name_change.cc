@@ -211,7 +211,7 @@ Task<Result<bool>> NameChange::TryAppendRecord(Operation operation, NameParticip
 Task<Result<ExecuteReply>> NameChange::SendRequest(Operation operation, Order order) {
   HIVEFS_CO_TRY(co_await WaitForDeferredChanges(operation, /*is_record=*/false));
   if (auto* create = std::get_if<CreateOperation>(&operation); create && S_ISDIR(create->mode)) {
-    create->inode = context_.order.ProposeDirectorySlot();
+    create->inode = context_.order.ProposeDirectorySlot(create->inode);
   }
   // A request without a reply may have taken effect too.
   if (const Sequence record = GetRecordOfHiddenEntry(operation); record != Sequence{}) {

@@ -103,15 +103,17 @@ Task<Status> NameOrder::WaitForTimeSlice(ShardId shard, Waiter waiter) {
   co_return Status();
 }
 
-InodeId NameOrder::ProposeDirectorySlot() {
+InodeId NameOrder::ProposeDirectorySlot(InodeId concurrent_directory) {
   RemoveVisibleChanges();
-  if (deferred_changes_.empty()) {
+  if (deferred_changes_.empty() && !concurrent_directory) {
     concurrent_directory_count_ = 0;
     return {};
   }
   if (++concurrent_directory_count_ % kDirectoryCountPerRandomSlot == 0) return {};
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
-  const ShardInfo& shard = *map->FindShard(deferred_changes_.begin()->first);
+  const ShardInfo& shard = deferred_changes_.empty()
+                               ? map->GetMetadataShard(concurrent_directory)
+                               : *map->FindShard(deferred_changes_.begin()->first);
   const uint32_t slot_offset = GenerateRandom() % (shard.range_end - shard.range_begin);
   return MakeInodeId(1, shard.range_begin + slot_offset);
 }

@@ -44,9 +44,10 @@ class NameOrder {
   // shards would otherwise alternate, with one commit for each record. So each gets a time slice.
   Task<Status> WaitForTimeSlice(ShardId shard, Waiter waiter);
   // Call it directly after WaitForDeferredChanges. Any deferred change is then one of a concurrent
-  // program, whose shard a new directory should share, so that the two need no time slices. Returns
-  // the value of CreateOperation::inode for that directory.
-  InodeId ProposeDirectorySlot();
+  // program, whose shard a new directory should share, so that the two need no time slices.
+  // `concurrent_directory` is 0, or such a program's directory that may have no records yet.
+  // Returns the value of CreateOperation::inode for the new directory.
+  InodeId ProposeDirectorySlot(InodeId concurrent_directory);
 
  private:
   struct DeferredChanges {
