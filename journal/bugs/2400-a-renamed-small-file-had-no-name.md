@@ -16,7 +16,7 @@ A removal skipped the wait for earlier changes of names as soon as the host knew
 | Option | Outcome |
 |---|---|
 | Show the old name until the commit | Not built. It needs a new row format, and the next file's `create` must then wait for that commit, or hide a synced file again. That only moves the wait. |
-| Rename no file early | Built as an experiment. Frames of 8 MiB can then not overlap their upload with the next frame, which cost a fifth of their rate or more. |
+| Rename no file early | Built as an experiment. Frames of 8 MiB can then not overlap their upload with the next frame, and run at 0.8 times the earlier rate and 0.65 times the [present one](../decisions/2402-latency-of-a-frame.md). |
 | **Rename only files of 16 mean chunk sizes or more early** | Chosen. It is the rule of 0.3.0, but by the file's size instead of its uncommitted bytes, so that a user can tell which files it affects. |
 
 A removal now goes ahead only once the full pool has stalled the host's commits, as other calls then get `ENOSPC`. The commit needs the space that the removal frees, so no order is possible there
@@ -33,6 +33,17 @@ starts the commit of its next new files at their `fsync` or `close`, beside the 
 |---|---|---|---|
 | `publish-1`, files/s | 197 | 141 | 162 |
 | `publish-4` | 277 | 241 | 295 |
+
+Three alternating runs on an idle machine with 32 cores, against 4814538e:
+
+| | Before | After | Ratio of medians |
+|---|---|---|---|
+| `publish-1`, files/s | 203, 196, 197 | 179, 174, 156 | 0.88 |
+| `publish-4` | 291, 285, 285 | 302, 287, 247 | 1.01 |
+| One writer of 100 KiB files, no added round trip, with a reader on another host | 365, 374, 330 | 227, 171, 171 | 0.47 |
+| Their median visibility lag, ms | 43, 28, 38 | 5, 6, 7 | 0.16 |
+
+So a lone publisher of small files does not stay within 10% of its latency. Its rename now includes the upload, which it had left to a later batch.
 
 ## Tests
 

@@ -13,6 +13,7 @@ namespace {
 // Below this size, waking a worker takes longer than the work.
 constexpr uint64_t kMaxInlineBytes = 64 * kKiB;
 constexpr uint64_t kWorkerRangeBytes = 2 * kMiB;
+constexpr uint64_t kLowLatencyRangeBytes = 512 * kKiB;
 // A scan from an arbitrary offset usually meets a true boundary within this many chunks.
 constexpr uint64_t kConvergenceChunkCount = 5;
 
@@ -55,7 +56,9 @@ Task<std::vector<StreamPiece>> SplitStreamOnWorkers(Environment& environment, Bu
   const auto finder = std::make_shared<const BoundaryFinder>(std::move(input), options);
   if (finder->size() <= kMaxInlineBytes) co_return SplitRange(*finder, 0, finder->size());
 
-  const uint64_t range_count = std::max<uint64_t>(1, finder->size() / kWorkerRangeBytes);
+  const uint64_t range_bytes =
+      options.minimizes_latency ? kLowLatencyRangeBytes : kWorkerRangeBytes;
+  const uint64_t range_count = std::max<uint64_t>(1, finder->size() / range_bytes);
   const auto get_range_start = [&](uint64_t index) { return finder->size() * index / range_count; };
   std::vector<Future<std::vector<StreamPiece>>> predictions;
   predictions.reserve(range_count);

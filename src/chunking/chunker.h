@@ -34,6 +34,8 @@ struct SplitOptions {
   bool follows_hole = false;
   // The stream ends with the input, so the pieces cover all of it.
   bool is_final = false;
+  // SplitStreamOnWorkers uses more workers, which repeat more of the scan.
+  bool minimizes_latency = false;
 };
 
 // Returns consecutive pieces from offset 0. Thread-safe and CPU-bound.

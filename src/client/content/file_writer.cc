@@ -181,15 +181,27 @@ Future<Status> FileWriter::Flush() {
 void FileWriter::StartFlush(const Promise<Status>& flush) {
   // The journal need not take the chunks that the hive confirms during the flush.
   if (unflushed_bytes_ >= kMinBulkWriteBytes) shard_.ExpediteChunks();
-  // A rename or another host's open often follows the flush of a large file.
-  if (std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes) expedited_serial_ = last_serial_;
+  if (unflushed_bytes_ >= kMinBatchBytes) {
+    // A rename or another host's open often follows the flush of a large file.
+    expedited_serial_ = last_serial_;
+    PredictNextFlush();
+  }
   DemandJournaling(last_serial_);
   SealBatch(StreamCut::kForced);
+  unflushed_bytes_ = 0;
   if (journaled_serial_ >= last_serial_ || !journal_error_.ok()) {
     flush.SetValue(journal_error_);
   } else {
     flushes_.emplace(last_serial_, flush);
   }
+}
+
+// If the hive cannot confirm a file's chunks before its flush, the journal must take them anyway.
+// It then does so during the writes, so that the flush waits only for the last batch.
+void FileWriter::PredictNextFlush() {
+  const bool is_mostly_uncommitted = view_->backlog_bytes >= unflushed_bytes_ / 4 * 3;
+  registry_.expected_flush_bytes =
+      is_mostly_uncommitted && unflushed_bytes_ < kMinBulkWriteBytes ? unflushed_bytes_ : 0;
 }
 
 void FileWriter::DiscardChanges(const Status& error) {
@@ -237,6 +249,9 @@ void FileWriter::SealBatch(StreamCut cut) {
   if (open_batch_.is_scattered) cut = StreamCut::kFinal;
   if (cut != StreamCut::kNone) cut_serial_ = last_serial_;
   if (cut == StreamCut::kFinal) stream_end_.reset();
+  // The factor allows for files of varying sizes.
+  open_batch_.precedes_flush =
+      open_batch_cost_ >= kMinBatchBytes && unflushed_bytes_ <= 2 * registry_.expected_flush_bytes;
   open_batch_.cut = cut;
   open_batch_.serial = last_serial_;
   open_batch_.file_size = view_->GetSize();
@@ -254,11 +269,13 @@ Task<> FileWriter::ChunkSealedBatches() {
     if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
       // The write that sealed the batch is answered before a worker is woken.
       if (batch->cut == StreamCut::kNone) co_await YieldToLoop();
+      const bool precedes_flush = batch->precedes_flush;
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
       shard_.PushChunks(new_chunks, /*are_journaled=*/record && record->serial <= demanded_serial_);
-      if (record && record->serial == expedited_serial_) shard_.ExpediteChunks();
+      if (record && record->serial == expedited_serial_) shard_.RecordLargeFlush();
       LimitTailMemory();
       if (record) {
+        if (precedes_flush) DemandJournaling(record->serial);
         if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {
           view_->ReplaceBytes(record->serial, *write, record->chunks);
         }

@@ -46,6 +46,7 @@ class FileWriter {
 
  private:
   void StartFlush(const Promise<Status>& flush);
+  void PredictNextFlush();
   void SetAppendCall(std::optional<AppendCall> call);
   void EnqueueExposure();
   Task<> SupersedeWhenDurable(std::shared_ptr<TentativeExposure> exposure);

@@ -74,7 +74,9 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
   ChunkedBatch result;
   if (is_final ? end > stream_.recorded_end || stream_.is_tail_divided
                : new_bytes > 0 && end - stream_.boundary >= parameters_.min_size) {
-    co_await AdvanceBoundary(new_bytes, is_final, result.new_chunks);
+    co_await AdvanceBoundary(new_bytes,
+                             {parameters_, stream_.follows_hole, is_final, batch.precedes_flush},
+                             result.new_chunks);
   }
   bool divides_tail = false;
   if (batch.cut != StreamCut::kNone && end > std::max(stream_.boundary, stream_.recorded_end)) {
@@ -97,11 +99,10 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
   co_return result;
 }
 
-Task<> WriteChunker::AdvanceBoundary(uint64_t new_bytes, bool is_final,
+Task<> WriteChunker::AdvanceBoundary(uint64_t new_bytes, SplitOptions options,
                                      PendingChunkList& new_chunks) {
-  const std::vector<Piece> pieces = co_await SplitRange(
-      stream_.boundary, stream_.tail, {parameters_, stream_.follows_hole, is_final},
-      new_bytes <= kMaxInlineBytes, new_chunks);
+  const std::vector<Piece> pieces = co_await SplitRange(stream_.boundary, stream_.tail, options,
+                                                        new_bytes <= kMaxInlineBytes, new_chunks);
   if (pieces.empty()) co_return;
   stream_.tail = GetSuffixSlices(stream_.tail, pieces.back().end - stream_.boundary);
   stream_.boundary = pieces.back().end;

@@ -28,8 +28,9 @@ enum class StreamCut : uint8_t {
 // Consecutive write calls of one file.
 struct FileWriteBatch {
   std::vector<BufferedWrite> writes;
-  bool starts_stream = false;  // It does not continue the preceding batch.
-  bool is_scattered = false;   // The writes are not sequential. It starts and ends a stream.
+  bool starts_stream = false;   // It does not continue the preceding batch.
+  bool is_scattered = false;    // The writes are not sequential. It starts and ends a stream.
+  bool precedes_flush = false;  // A flush will probably wait for its record.
   StreamCut cut = StreamCut::kNone;
   uint64_t serial = 0;     // Of the file's last change, when the batch was sealed.
   uint64_t file_size = 0;  // At that time.
@@ -85,7 +86,7 @@ class WriteChunker {
 
   Task<ChunkedBatch> ChunkScatteredWrites(FileWriteBatch batch);
   Task<ChunkedBatch> ChunkSequentialWrites(FileWriteBatch batch);
-  Task<> AdvanceBoundary(uint64_t new_bytes, bool is_final, PendingChunkList& new_chunks);
+  Task<> AdvanceBoundary(uint64_t new_bytes, SplitOptions options, PendingChunkList& new_chunks);
   // Splits `input`, which starts at the file offset `offset`, and adds its chunks to `new_chunks`.
   Task<std::vector<Piece>> SplitRange(uint64_t offset, BufferList input, SplitOptions options,
                                       bool is_small, PendingChunkList& new_chunks);

@@ -16,6 +16,9 @@ struct WriterRegistry {
   // The files with changes that are not journaled yet.
   std::map<InodeId, FileWriter*> dirty_writers;
   uint64_t written_bytes = 0;
+  // The size of the last large flush if it had to journal most of its bytes, and otherwise 0. The
+  // next files will probably be flushed as soon.
+  uint64_t expected_flush_bytes = 0;
 };
 
 }  // namespace hivefs

@@ -170,6 +170,19 @@ void ShardPipeline::ExpediteChunks() {
   prepare_deadline_changed_.NotifyAll();
 }
 
+void ShardPipeline::RecordLargeFlush() {
+  if (std::exchange(expects_early_rename_, false)) {
+    LimitPrepareDelay();
+  } else {
+    ExpediteChunks();
+  }
+}
+
+void ShardPipeline::RecordEarlyRename() {
+  expects_early_rename_ = true;
+  ExpediteChunks();
+}
+
 Task<> ShardPipeline::SendPrepares() {
   while (!unprepared_chunks_.empty()) {
     if (GetTime() < prepare_deadline_) {

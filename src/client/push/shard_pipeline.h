@@ -74,6 +74,10 @@ class ShardPipeline {
   // For the chunks pushed so far, these select the shorter wait, or none.
   void LimitPrepareDelay();
   void ExpediteChunks();
+  // The push of a large file starts at its flush. But if the last such file was then renamed early,
+  // the push waits for this file's rename, which would otherwise queue behind the uploads.
+  void RecordLargeFlush();
+  void RecordEarlyRename();
   // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
   Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
 
@@ -188,6 +192,7 @@ class ShardPipeline {
   Notifier prepare_deadline_changed_;
   bool is_monitoring_ = false;
   bool is_preparing_ = false;
+  bool expects_early_rename_ = false;
   uint64_t last_prepare_id_ = 0;
   RepeatedChunks repeated_chunks_;
 

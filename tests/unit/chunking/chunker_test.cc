@@ -110,7 +110,7 @@ TEST(ChunkerTest, WorkersGiveSequentialResult) {
     bytes.append(random() % (6 * kMiB), static_cast<char>(seed % 2));
     bytes += DrawBytes(random, seed % 3 * 3 * kMiB);
     const BufferList input = DrawSegments(random, bytes, kMiB);
-    const SplitOptions options{.is_final = seed % 4 < 2};
+    const SplitOptions options{.is_final = seed % 4 < 2, .minimizes_latency = seed >= 6};
     Layout expected;
     Layout actual;
     AppendPieces(expected, SplitStream(input, options));

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "client/operations/names/entry_changes.h"
+#include "client/push/push_session.h"
 
 namespace hivefs {
 namespace {
@@ -78,6 +79,7 @@ Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
   operation.last_record = {host.mount.journal, last_sequence};
   const Status status = (co_await change.SendRequest(operation)).status();
   if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
+  if (status.ok()) host.pipeline->session().GetShard(source->id()).RecordEarlyRename();
   co_return status.ok();
 }
 
