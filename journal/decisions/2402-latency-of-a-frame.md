@@ -62,5 +62,7 @@ These have A and B only. They ran after more writes than the old build's, in the
 The ratio of medians is 1.29 on tmpfs and 1.12 on the disk, so the target is missed. The median visibility lag rose from 15 to 22 ms on tmpfs, and from 20 to 31 ms on the disk.
 
 - The writes take 7.7 of the remaining 16 ms on that machine, mostly before the mount has the request.
-- In a run of 20 frames with C, the trace still showed each push at the flush. The likely cause is the batch limit, which starts below 8 MiB and grows with the commit rate. Longer runs may gain more; that is not measured.
+- The `create` of the next frame still competes with the upload. Delaying that further would not help here, since the reader's recall starts it.
+- There is no valid trace of C: its short run still showed each push at the flush. We first blamed the batch limit, which is at least 8 MiB. The likely cause is that the run followed the variant with waiting renames,
+  after which a host [starts commits at the flush](../bugs/2400-a-renamed-small-file-had-no-name.md#cost) for 1 s. A host that also publishes small files therefore gets no gain from C.
 - On one disk, four copies of each frame at 47 frames/s are 1.6 GB/s. A first series also let `fsync` wait for the hive instead of journaling. That disk slowed to a third after about 5 GB, so the series showed nothing about it.
