@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes for minutes to a pool whose disks are all limited, some of them far more than the others.
 
-Each host keeps replacing a few files with new data. It prints one line of JSON for each interval,
+Four hosts write new files of 1 MiB. It prints one line of JSON for each interval,
 and ends with the mean rate of the last half as a fraction of the healthy nodes' share.
 """
 
@@ -18,13 +18,13 @@ from pathlib import Path
 from local_cluster import LocalCluster, get_status_field, start_cluster
 from slow_requests import repeat_in_background
 
-FILES_PER_HOST = 64
 FILE_BYTES = 1 << 20
 INTERVAL_SECONDS = 10
+HEALTHY_INTERVAL_COUNT = 3
 
 
-def replace_next_file(mount: Path, file_counts: Counter[Path]) -> None:
-    path = mount / f"{mount.name}-{file_counts[mount] % FILES_PER_HOST}"
+def write_next_file(mount: Path, file_counts: Counter[Path]) -> None:
+    path = mount / f"{mount.name}-{file_counts[mount]}"
     path.write_bytes(os.urandom(FILE_BYTES))
     file_counts[mount] += 1
 
@@ -58,22 +58,23 @@ def main() -> None:
     parser.add_argument("cluster_flags", nargs="*", help="after --: flags of `cluster up`")
     arguments = parser.parse_args()
     flags = [f"--nodes={arguments.nodes}", f"--racks={arguments.racks}", "--hosts=4"]
-    flags += ["--fault-injection", "--journal-size=64MiB", "--gc-interval=5s"]
+    flags += ["--fault-injection", "--journal-size=64MiB"]
     with start_cluster(arguments.directory, *flags, *arguments.cluster_flags) as cluster:
         cluster.run_cluster_command("disk-fault", "node-*", f"--write-rate={arguments.disk_kib}KiB")
         file_counts: Counter[Path] = Counter()
         with ExitStack() as writers:
             for mount in cluster.list_mounts():
-                function = partial(replace_next_file, mount, file_counts)
+                function = partial(write_next_file, mount, file_counts)
                 writers.enter_context(repeat_in_background(function))
             measure = partial(measure_interval, cluster, file_counts)
-            healthy_rate = statistics.mean([measure() for _ in range(3)][1:])
+            healthy_rates = [measure() for _ in range(HEALTHY_INTERVAL_COUNT)]
             slow_nodes = [f"node-{index + 1}" for index in range(arguments.slow_nodes)]
             slow_rate = f"--write-rate={arguments.disk_kib // arguments.slow_factor}KiB"
             cluster.run_cluster_command("disk-fault", *slow_nodes, slow_rate)
             rates = [measure() for _ in range(arguments.seconds // INTERVAL_SECONDS)]
         cluster.run_cluster_command("disk-fault", "node-*")
         cluster.check_consistency()
+    healthy_rate = statistics.mean(healthy_rates[1:])
     share = healthy_rate * (1 - arguments.slow_nodes / arguments.nodes)
     fraction = statistics.mean(rates[len(rates) // 2 :]) / share
     print(json.dumps({"fraction_of_share": round(fraction, 2)}))

@@ -1,5 +1,7 @@
 #include "control/copy_debts.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -38,6 +40,7 @@ constexpr Duration kProgressTimeout = 5s;
 // An unmarked node that stores this fraction of the new chunks for this long has recovered.
 constexpr double kKeptUpFraction = 0.9;
 constexpr Duration kRecoveryDuration = 10s;
+constexpr Duration kWarningInterval = 10s;
 
 double ToSeconds(Duration duration) { return duration / 1.0s; }
 
@@ -77,6 +80,7 @@ void CopyDebts::RecordRound(const ShardMap& map, const NodeReports& reports,
   }
   std::erase_if(nodes_, [&](const auto& node) { return !held_shards.contains(node.first); });
   std::optional<double> target_rate;
+  NodeId limiting_node;
   for (const auto& [node, shards] : held_shards) {
     const auto report = reports.find(node);
     nodes_[node].is_overloaded = false;
@@ -86,9 +90,16 @@ void CopyDebts::RecordRound(const ShardMap& map, const NodeReports& reports,
     if (const auto rate =
             UpdateNode(report->second, totals, map.HasNodeFlag(node, &NodeInfo::is_slow))) {
       target_rate = std::min(*rate, target_rate.value_or(*rate));
+      if (target_rate == rate) limiting_node = node;
     }
   }
   UpdateAdmittedRate(target_rate);
+  if (admitted_rate_.value_or(HUGE_VAL) < peak_rate_ && now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn(
+        "uploads are limited to {:.0f}% of their peak rate, because {} lacks many new chunks",
+        100 * *admitted_rate_ / peak_rate_, map.GetNodeName(limiting_node));
+  }
 }
 
 double CopyDebts::UpdateShards(const ShardMap& map, const NodeReports& reports) {

@@ -81,6 +81,7 @@ class CopyDebts {
   std::map<NodeId, NodeDebt> nodes_;
   std::optional<TimePoint> round_time_;
   Duration round_duration_{};
+  TimePoint next_warning_time_;
   // These rates are for each hash prefix.
   double upload_rate_ = 0;
   double peak_rate_ = 0;
