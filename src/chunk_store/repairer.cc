@@ -349,11 +349,18 @@ Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   const TimePoint start_time = GetTime();
   co_await FetchChunks(std::move(hashes), records);
   if (records.empty()) co_return;
+  const TimePoint install_time = GetTime();
   const uint64_t byte_count = co_await InstallRecords(std::move(records));
   // No commit waits for a marked node.
   const bool allows_long_queue = urgent_pass_count_ != 0 || IsMarkedSlow(shard_.node);
   shard_.node.repair_window.RecordBatch(batch_bytes, start_time, GetTime(),
                                         allows_long_queue ? kLongQueueDelay : kShortQueueDelay);
+  // The replicas of a slow node move while hosts write, and commits need their targets' disks. So a
+  // slow write halves the batch, which FetchChunks has just doubled.
+  if (!allows_long_queue && GetTime() - install_time > kSlowRepairBatchDuration) {
+    std::atomic<uint64_t>& slow_batch_bytes = shard_.node.slow_repair_batch_bytes;
+    slow_batch_bytes = std::max(slow_batch_bytes / 4, kMinRepairBatchBytes);
+  }
   reservation.reset();
   if (urgent_pass_count_ != 0) co_return;
   const auto wait = shard_.node.repair_order.BeginWait(source_count_);
