@@ -17,7 +17,7 @@ The node's budgets summed to 30/16 of `node.memory`.
 | A small window for all entries | Rejected on paper: a follower that is briefly behind would miss attachments, and the pacer would not see it. The small window applies only to committed entries. |
 | A snapshot when the leader's memory is full | Rejected on paper: the reconciliation after it slows the follower, which then needs the next one. The spill file that followed snapshots now serves any responsive follower. |
 
-The first version kept that file for 20 s for a follower that had just died, and three existing tests then saw no snapshot. It now ends with the follower's silence.
+The first version kept that file for 20 s for a follower that had just died, and three existing tests then saw no snapshot. The second dropped it at any silence, which would cost an overloaded node a snapshot for each stall. Now a follower earns the 20 s with its first acknowledged batch.
 
 **Result,** one run each on four cores of a busy machine: the peaks of the two leaders and the returning node were 617, 423 and 712 MiB before, and 314, 249 and 256 MiB after. They include up to 20 MiB of filters.
 

@@ -541,13 +541,15 @@ Task<> RaftGroup::FinishCatchUp(NodeId target, uint64_t matched_index, CatchUp& 
 // follows.
 Task<uint64_t> RaftGroup::SendSpilledEntries(NodeId target, uint64_t matched_index,
                                              CatchUp& catch_up) {
-  while (matched_index < core_.log().base().index) {
+  // A follower that has acknowledged a batch is overloaded and not dead, and may stall for a while.
+  for (bool tolerates_silence = catch_up.has_snapshot; matched_index < core_.log().base().index;) {
     Result<RaftEntryBatch> batch = co_await catch_up.spill->TakeBatch();
     if (!batch.ok()) break;
     const uint64_t last_index = batch->previous.index + batch->entries.size();
     if (last_index <= matched_index) continue;
-    if (!co_await SendEntryBatch(target, *std::move(batch), catch_up.has_snapshot)) break;
+    if (!co_await SendEntryBatch(target, *std::move(batch), tolerates_silence)) break;
     matched_index = last_index;
+    tolerates_silence = true;
   }
   co_return matched_index;
 }

@@ -63,7 +63,7 @@ class RaftSlowFollowerTest : public SimulationTest, public testing::WithParamInt
     }
   }
 
-  SlowFollowerState state_{.proposal_interval = 2ms};
+  SlowFollowerState state_{.proposal_interval = GetParam() * 2ms};
   RaftTestCluster cluster_{simulator_,
                            {.shard_count = GetParam(),
                             .host = {.retained_entry_bytes = kEntryMemoryBytes / 2,
@@ -82,14 +82,16 @@ TEST_P(RaftSlowFollowerTest, BacklogIsBoundedAndNeedsNoSnapshot) {
   simulator_.RunFor(1s);
   state_.slow_process = &cluster_.GetProcess(3);
   state_.is_load_enabled = true;
-  RunWithSlowFollower(8s / GetParam());
+  RunWithSlowFollower(6s);
   EXPECT_LE(state_.max_unapplied_bytes, 2 * kEntryMemoryBytes);
   EXPECT_TRUE(
       std::ranges::any_of(cluster_.GetProcess(1).disk().ListFiles(),
                           [](const std::string& path) { return path.ends_with(".spill"); }));
 
+  state_.slow_process->Pause();  // Long enough to become silent.
+  simulator_.RunFor(2s);
   std::exchange(state_.slow_process, nullptr)->Resume();
-  simulator_.RunFor(3s);
+  simulator_.RunFor(4s);
   for (uint32_t id = 1; id <= GetParam(); ++id) {
     const uint64_t commit_index = cluster_.GetStatus(1, ShardId{id}).commit_index;
     EXPECT_GT(cluster_.GetStatus(3, ShardId{id}).applied_index + 10, commit_index);
