@@ -17,7 +17,9 @@ constexpr Duration kDebtLimit = 6s;
 // limit lasts until its replicas move, with the default dead_node_timeout.
 constexpr Duration kSlowNodeDebtLimit = 40s;
 constexpr double kSlowNodeMissedFraction = 0.35;
-// Other nodes store the debt meanwhile, so it must fit the space that a full pool can spare.
+// Other nodes store the debt meanwhile, so it must fit the larger of these fractions of the fullest
+// node's free space, and of the debtor's capacity.
+constexpr double kMaxDebtFreeSpaceFraction = 0.25;
 constexpr double kMaxDebtCapacityFraction = 0.05;
 constexpr double kDiskBytesPerOwedChunk = 256;  // Its queue row, and the substitute's location.
 constexpr double kMinDebtLimit = 16 * kMiB;
@@ -73,6 +75,10 @@ void CopyDebts::RecordRound(const ShardMap& map, const NodeReports& reports,
   // While uploads are limited, their rate says nothing about the demand.
   if (!admitted_rate_) peak_rate_ *= std::exp(-ToSeconds(round_duration_) / ToSeconds(kPeakWindow));
   peak_rate_ = std::max(peak_rate_, upload_rate_);
+
+  min_available_bytes_ = UINT64_MAX;
+  for (const auto& [node, report] : reports)
+    min_available_bytes_ = std::min(min_available_bytes_, report.chunks.available_bytes);
 
   std::map<NodeId, std::vector<const ShardInfo*>> held_shards;
   for (const ShardInfo& shard : map.chunk_shards) {
@@ -194,9 +200,10 @@ std::optional<double> CopyDebts::UpdateNode(const NodeReport& report, const Roun
   const TimePoint now = *round_time_;
   NodeDebt& node = nodes_[report.node];
   const double debt = ComputeCost(totals.debt_bytes, totals.debt_count);
-  const double space_limit = kMaxDebtCapacityFraction *
-                             static_cast<double>(report.chunks.capacity_bytes) * debt /
-                             (totals.debt_bytes + (totals.debt_count * kDiskBytesPerOwedChunk) + 1);
+  const double space_limit =
+      std::max(kMaxDebtFreeSpaceFraction * static_cast<double>(min_available_bytes_),
+               kMaxDebtCapacityFraction * static_cast<double>(report.chunks.capacity_bytes)) *
+      debt / (totals.debt_bytes + (totals.debt_count * kDiskBytesPerOwedChunk) + 1);
   const auto get_limit = [&](Duration duration) {
     return std::max(std::min(peak_rate_ * totals.prefix_count * ToSeconds(duration), space_limit),
                     kMinDebtLimit);

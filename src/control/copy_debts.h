@@ -82,6 +82,7 @@ class CopyDebts {
   std::optional<TimePoint> round_time_;
   Duration round_duration_{};
   TimePoint next_warning_time_;
+  uint64_t min_available_bytes_ = 0;
   // These rates are for each hash prefix.
   double upload_rate_ = 0;
   double peak_rate_ = 0;

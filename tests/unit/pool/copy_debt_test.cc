@@ -70,10 +70,10 @@ class NoSpareNodeTest : public testing::WithParamInterface<bool>, public CopyDeb
 TEST_P(NoSpareNodeTest, UploadsSlowToTheRateOfAMarkedNodeUntilItRecovers) {
   const uint64_t slow_rate = kDebtLinkRate / (GetParam() ? 12 : 5);
   SetLinkRate(slow_node_, slow_rate);
-  MeasureRate(50s);
+  MeasureRate(80s);
   const uint64_t owed_count = CountOwedChunks();
   EXPECT_GT(MeasureRate(40s), slow_rate * (GetParam() ? 2 : 0.6));
-  EXPECT_LT(CountOwedChunks(), 1.2 * owed_count);
+  EXPECT_LT(CountOwedChunks(), 1.15 * owed_count);
   EXPECT_LT(max_lag_ms_, 10'000);
   SetLinkRate(slow_node_, 10 * kDebtLinkRate);
   MeasureRate(50s);  // The mark outlasts its cause by 30 s.
@@ -82,7 +82,7 @@ TEST_P(NoSpareNodeTest, UploadsSlowToTheRateOfAMarkedNodeUntilItRecovers) {
 
 TEST_P(NoSpareNodeTest, AFailedNodeSlowsNoWriter) {
   SetLinkRate(slow_node_, kDebtLinkRate / 12);
-  MeasureRate(50s);
+  MeasureRate(80s);
   slow_node_.process().CutPower();
   MeasureRate(15s);
   EXPECT_GT(MeasureRate(20s), 0.7 * healthy_rate_);
