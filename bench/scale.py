@@ -182,6 +182,8 @@ def repeat_chunk(file: BinaryIO, chunk: bytes, count: int) -> None:
     """Writes `chunk`, and clones the start of the file to its end until it has `count` copies."""
     size = file.write(chunk)
     while size < count * len(chunk):
+        if size < 2 * MAX_CLONE_SIZE:  # A clone may copy the bytes of an uncommitted source.
+            run_command(HIVEFS, "drain", Path(file.name).parents[1])
         length = min(size, MAX_CLONE_SIZE, count * len(chunk) - size)
         size += os.copy_file_range(file.fileno(), file.fileno(), length, 0, size)
     run_command(HIVEFS, "drain", Path(file.name).parents[1])
