@@ -34,14 +34,20 @@ std::vector<StreamPiece> SplitRange(const BoundaryFinder& finder, uint64_t begin
   return pieces;
 }
 
-// Returns the probable first boundary at or after `offset`, without a scan from the start.
-uint64_t PredictBoundary(const BoundaryFinder& finder, uint64_t offset, uint64_t mean_size) {
-  uint64_t start = offset - std::min(offset, kConvergenceChunkCount * mean_size);
+// Returns the probable first boundary at or after `offset`, without a scan from the start. If all
+// preceding chunks have the maximum size, as in a constant fill, the boundary depends on where that
+// run starts. The result is then the end of the input, so that no range is hashed in vain.
+uint64_t PredictBoundary(const BoundaryFinder& finder, uint64_t offset,
+                         const ChunkingParameters& parameters) {
+  uint64_t start = offset - std::min(offset, kConvergenceChunkCount * parameters.mean_size);
+  bool is_predictable = start == 0;
   while (start < offset) {
     const auto boundary = finder.FindBoundary(start);
-    start = boundary ? boundary->offset : finder.size();
+    if (!boundary) return finder.size();
+    is_predictable |= boundary->offset - start != parameters.max_size;
+    start = boundary->offset;
   }
-  return start;
+  return is_predictable ? start : finder.size();
 }
 
 }  // namespace
@@ -65,8 +71,8 @@ Task<std::vector<StreamPiece>> SplitStreamOnWorkers(Environment& environment, Bu
   for (uint64_t index = 0; index < range_count; ++index) {
     predictions.push_back(environment.RunOnWorker([finder, begin = get_range_start(index),
                                                    end = get_range_start(index + 1),
-                                                   mean_size = options.parameters.mean_size] {
-      return SplitRange(*finder, PredictBoundary(*finder, begin, mean_size), end);
+                                                   parameters = options.parameters] {
+      return SplitRange(*finder, PredictBoundary(*finder, begin, parameters), end);
     }));
   }
 
