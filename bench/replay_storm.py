@@ -79,7 +79,7 @@ class Storm:
     def set_fault_injection(self, is_enabled: bool) -> None:
         """Fault injection slows a host, so it is off during the timed replay."""
         for name in self.names:
-            fault_directory = str(self.cluster.directory / "faults" / name)
+            fault_directory = str(self.cluster.directory.resolve() / "faults" / name)
             self.cluster.set_option(name, "fault_directory", is_enabled and fault_directory)
 
     def drain_hosts(self) -> None:
