@@ -138,8 +138,8 @@ class ChunkStoreImpl final : public ChunkStore {
     return node_.member_delays.ListDelayingMembers(GetTime());
   }
 
-  uint64_t CountTransferredBytes() override {
-    return node_.containers.GetAppendedBytes() + node_.GetCounters().read_bytes;
+  std::pair<uint64_t, uint64_t> CountTransferredBytes() override {
+    return {node_.containers.GetAppendedBytes(), node_.GetCounters().read_bytes};
   }
 
   Task<ChunkNodeStatistics> GetStatistics() override {

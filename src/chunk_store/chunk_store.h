@@ -72,8 +72,8 @@ class ChunkStore {
   virtual void SetUploadRate(std::optional<uint64_t> cost_per_second) = 0;
   // See MemberDelays.
   virtual std::vector<NodeId> ListDelayingMembers() const = 0;
-  // The chunk bytes that this process has appended to its containers or sent to readers.
-  virtual uint64_t CountTransferredBytes() = 0;
+  // The chunk bytes that this process has appended to its containers, and sent to readers.
+  virtual std::pair<uint64_t, uint64_t> CountTransferredBytes() = 0;
   virtual Task<ChunkNodeStatistics> GetStatistics() = 0;
 };
 

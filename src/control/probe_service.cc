@@ -42,7 +42,7 @@ Task<Status> WriteProbeFile(Disk& disk, std::string directory, Buffer bytes) {
 ProbeService::ProbeService(Environment& environment, ShardRouter& router,
                            std::function<std::vector<std::string>()> list_directories,
                            std::function<std::vector<NodeId>()> list_delaying_nodes,
-                           std::function<uint64_t()> count_chunk_bytes)
+                           std::function<ChunkByteCounts()> count_chunk_bytes)
     : environment_(environment),
       router_(router),
       list_directories_(std::move(list_directories)),
@@ -101,16 +101,20 @@ Task<Result<ProbePeersReply>> ProbeService::HandleProbePeers(const Identity& /*c
   }
   reply.stall_us = std::exchange(longest_stall_, {}) / 1us;
   if (auto nodes = list_delaying_nodes_(); !nodes.empty()) reply.delaying_nodes = std::move(nodes);
-  reply.chunk_bytes_per_second = UpdateChunkRate();
+  const auto [stored_rate, served_rate] = UpdateChunkRates();
+  reply.stored_bytes_per_second = stored_rate;
+  reply.served_bytes_per_second = served_rate;
   co_return reply;
 }
 
-uint64_t ProbeService::UpdateChunkRate() {
-  const auto [now, byte_count] = chunk_byte_counts_.emplace_back(GetTime(), count_chunk_bytes_());
+ProbeService::ChunkByteCounts ProbeService::UpdateChunkRates() {
+  const auto [now, counts] = chunk_byte_counts_.emplace_back(GetTime(), count_chunk_bytes_());
   while (chunk_byte_counts_.size() > 1 && chunk_byte_counts_[1].first + kChunkRateWindow <= now)
     chunk_byte_counts_.pop_front();
-  const auto [start_time, start_count] = chunk_byte_counts_.front();
-  return (byte_count - start_count) * 1000 / (std::max(now - start_time, kChunkRateWindow) / 1ms);
+  const auto [start_time, start_counts] = chunk_byte_counts_.front();
+  const int64_t elapsed_ms = std::max(now - start_time, kChunkRateWindow) / 1ms;
+  return {(counts.first - start_counts.first) * 1000 / elapsed_ms,
+          (counts.second - start_counts.second) * 1000 / elapsed_ms};
 }
 
 Task<> ProbeService::MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply) {
@@ -143,7 +147,7 @@ Task<> ProbeService::MeasureStalls() {
                                Duration(GenerateRandom() % kStallTimerInterval.count());
     co_await SleepUntil(due_time);
     longest_stall_ = std::max(longest_stall_, GetTime() - due_time);
-    UpdateChunkRate();
+    UpdateChunkRates();
   }
 }
 

@@ -33,8 +33,9 @@ struct ProbePeersReply {
   uint64_t stall_us = 0;  // The longest delay of this node's own timer since the previous request.
   // The nodes for which this node's uploads wait: see RaftPeerDelays and MemberDelays.
   Extension<std::vector<NodeId>> delaying_nodes;
-  // The chunk bytes that this node has stored or served, over about the last second.
-  Extension<uint64_t> chunk_bytes_per_second;
+  // The chunk bytes that this node has stored, and sent to readers, over about the last second.
+  Extension<uint64_t> stored_bytes_per_second;
+  Extension<uint64_t> served_bytes_per_second;
 };
 
 // Sends one ProbeRequest to each of `targets`, concurrently.
@@ -49,11 +50,13 @@ struct ProbePeersRequest {
 // Serves both requests on the constructing loop.
 class ProbeService {
  public:
+  using ChunkByteCounts = std::pair<uint64_t, uint64_t>;  // Stored and served.
+
   // `list_directories` returns one directory for each disk.
   ProbeService(Environment& environment, ShardRouter& router,
                std::function<std::vector<std::string>()> list_directories,
                std::function<std::vector<NodeId>()> list_delaying_nodes,
-               std::function<uint64_t()> count_chunk_bytes);
+               std::function<ChunkByteCounts()> count_chunk_bytes);
 
  private:
   Task<Result<Buffer>> HandleProbe(const Identity& caller, ProbeRequest request);
@@ -61,15 +64,16 @@ class ProbeService {
   Task<> MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply);
   Task<bool> SendProbe(NodeInfo target, Buffer bytes);
   Task<> MeasureStalls();
-  uint64_t UpdateChunkRate();
+  // Returns the counts for each second.
+  ChunkByteCounts UpdateChunkRates();
 
   Environment& environment_;
   ShardRouter& router_;
   const std::function<std::vector<std::string>()> list_directories_;
   const std::function<std::vector<NodeId>()> list_delaying_nodes_;
-  const std::function<uint64_t()> count_chunk_bytes_;
+  const std::function<ChunkByteCounts()> count_chunk_bytes_;
   // Results of `count_chunk_bytes_`, oldest first. At most one is older than kChunkRateWindow.
-  std::deque<std::pair<TimePoint, uint64_t>> chunk_byte_counts_;
+  std::deque<std::pair<TimePoint, ChunkByteCounts>> chunk_byte_counts_;
   std::set<NodeId> probed_nodes_;  // Each has one probe in flight, which may have timed out.
   size_t incoming_probe_count_ = 0;
   Notifier probe_ended_;  // An outgoing or an incoming one.

@@ -56,18 +56,19 @@ ThroughputSample GetMeanSample(const std::map<NodeId, ThroughputSample>& samples
   ThroughputSample mean{.byte_count = samples.begin()->second.byte_count};
   for (const auto& [node, sample] : samples) {
     mean.probe_rate += sample.probe_rate / static_cast<double>(samples.size());
+    mean.store_rate += sample.store_rate / static_cast<double>(samples.size());
     mean.chunk_rate += sample.chunk_rate / static_cast<double>(samples.size());
   }
   return mean;
 }
 
+// Adds the probes to the chunk rates in `sample`.
 // The probes started together, so any number of the quickest ones shows a rate that the node has.
 ThroughputSample CreateSample(uint32_t byte_count, std::vector<Duration> latencies,
-                              uint64_t chunk_rate) {
+                              ThroughputSample sample) {
   std::ranges::sort(latencies);
-  ThroughputSample sample{.byte_count = byte_count,
-                          .latency = latencies.front(),
-                          .chunk_rate = static_cast<double>(chunk_rate)};
+  sample.byte_count = byte_count;
+  sample.latency = latencies.front();
   for (double total_bytes = 0; const Duration latency : latencies) {
     total_bytes += byte_count;
     sample.probe_rate = std::max<double>(sample.probe_rate, total_bytes / ((latency + 1us) / 1.0s));
@@ -224,7 +225,7 @@ Task<std::set<NodeId>> SlowNodeDetector::CompareThroughputs(const ShardMap& map,
       peers, [&](const auto& peer) { return suspects.contains(peer.first) || IsSlow(peer.first); });
   if (peers.empty()) co_return {};
   const ThroughputSample routine_reference = GetMeanSample(peers);
-  peak_chunk_rate_.RaiseSum(static_cast<uint64_t>(routine_reference.chunk_rate), GetTime());
+  peak_store_rate_.RaiseSum(static_cast<uint64_t>(routine_reference.store_rate), GetTime());
   std::set<NodeId> compared_nodes;
   std::set<NodeId> targets;
   uint32_t byte_count = kMaxProbeBytes;
@@ -250,6 +251,7 @@ Task<std::set<NodeId>> SlowNodeDetector::CompareThroughputs(const ShardMap& map,
   if (references.empty()) co_return compared_nodes;
   ThroughputSample reference = GetMeanSample(references);
   reference.chunk_rate = routine_reference.chunk_rate;
+  reference.store_rate = routine_reference.store_rate;
   for (const auto& [node, sample] : samples) {
     if (!suspects.contains(node)) continue;
     // A routine probe is too small to show all that a fast node has to spare.
@@ -277,9 +279,10 @@ void SlowNodeDetector::RecordComparison(const ShardMap& map, NodeId node,
        .is_mark_costly =
            map.erasure_code || GetIndexOnlyVoters(map, map.chunk_shards.front().id).empty(),
        .delays_uploads = delaying_nodes_.contains(node),
-       .recent_chunk_rate = static_cast<double>(peak_chunk_rate_.GetSum(GetTime())),
+       .recent_store_rate = static_cast<double>(peak_store_rate_.GetSum(GetTime())),
        .stall = stalls.at(node),
        .usual_stall = FindMedian(stalls).second,
+       .usual_peak_stall = FindMedian(peak_timer_stalls_).second,
        .slow_routine_latency = slow_routine_latency});
   spdlog::debug(
       "{} transfers {:.1f} MB/s of chunks and {:.1f} MB/s of probes, and its peers {:.1f} and "
@@ -351,7 +354,10 @@ Task<SlowNodeDetector::NodeSamples> SlowNodeDetector::ProbeNodes(const ShardMap&
     silent_nodes_.erase(prober);
     if (const auto& nodes = reply->delaying_nodes)
       delaying_nodes_.insert(nodes->begin(), nodes->end());
-    chunk_rates_[prober] = reply->chunk_bytes_per_second.value_or(0);
+    const auto store_rate = static_cast<double>(reply->stored_bytes_per_second.value_or(0));
+    chunk_rates_[prober] = {
+        .chunk_rate = store_rate + static_cast<double>(reply->served_bytes_per_second.value_or(0)),
+        .store_rate = store_rate};
     timer_stalls_[prober] = std::max<Duration>(timer_stalls_[prober], reply->stall_us * 1us);
     for (const auto& [target, latency_us] : reply->latencies_us) {
       spdlog::trace("probe of {} bytes from node {} to node {}: {} us", byte_count, prober, target,

@@ -56,12 +56,12 @@ class SlowNodeDetector {
   std::set<NodeId> silent_nodes_;  // They did not answer their last ProbePeersRequest.
   NodeDurations timer_stalls_;     // Reported since the end of the previous round.
   NodeDurations previous_timer_stalls_;
-  NodeDurations peak_timer_stalls_;         // They decay with each round.
-  std::set<NodeId> delaying_nodes_;         // Named by a ProbePeersReply of this round.
-  std::map<NodeId, uint64_t> chunk_rates_;  // See ProbePeersReply::chunk_bytes_per_second.
-  DecayingSum peak_chunk_rate_{4s};         // Of the mean node.
-  std::set<NodeId> outliers_;               // By their last routine probe.
-  std::set<NodeId> delayed_nodes_;          // They would prolong the probes that they send.
+  NodeDurations peak_timer_stalls_;                 // They decay with each round.
+  std::set<NodeId> delaying_nodes_;                 // Named by a ProbePeersReply of this round.
+  std::map<NodeId, ThroughputSample> chunk_rates_;  // Only the rates that each node has reported.
+  DecayingSum peak_store_rate_{2s};                 // Of the mean node.
+  std::set<NodeId> outliers_;                       // By their last routine probe.
+  std::set<NodeId> delayed_nodes_;                  // They would prolong the probes that they send.
   std::map<NodeId, NodeThroughput> throughputs_;
   std::map<NodeId, TimePoint> next_comparison_times_;
   std::map<NodeId, int> delay_scores_;

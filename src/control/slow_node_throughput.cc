@@ -41,6 +41,10 @@ constexpr double kMinLimitingEvidence = 1;
 // A single stall can spoil a comparison, so a mark needs three of them.
 constexpr double kMaxEvidenceGain = 0.4;
 constexpr double kMaxEvidenceLoss = 0.2;
+// While the median node has stalled this long, a mark needs ten comparisons, or twice the ratio.
+constexpr Duration kMinNoisyPeakStall = 15ms;
+constexpr double kMaxNoisyEvidenceGain = 0.1;
+constexpr double kNoisyRatioFactor = 2;
 // Scheduling noise decides between quicker probes.
 constexpr Duration kMinEvidenceLatency = 5ms;
 
@@ -63,21 +67,22 @@ double GetToleratedRatio(const NodeThroughput::Conditions& conditions) {
                                                             : kToleratedRatio;
 }
 
+// Reads do not count, because they can all go to a few nodes.
 bool LimitsUploads(const ThroughputSample& sample, const ThroughputSample& reference,
                    const NodeThroughput::Conditions& conditions) {
-  const double chunk_rate = std::max(sample.chunk_rate, conditions.recent_chunk_rate);
-  return chunk_rate >= std::max(sample.probe_rate, reference.probe_rate / kLightLoadDivisor);
+  return conditions.recent_store_rate >=
+         std::max(sample.probe_rate, reference.probe_rate / kLightLoadDivisor);
 }
 
 }  // namespace
 
 uint32_t SelectProbeSize(const ThroughputSample& routine_sample) {
   const double min_byte_count = routine_sample.byte_count;
-  double byte_count = routine_sample.chunk_rate * (kProbedChunkDuration / 1.0s);
-  if (!routine_sample.IsBusy()) {
-    byte_count = std::max<double>(
-        byte_count, min_byte_count * (2.0 * kMinIdleLatency / (routine_sample.latency + 1us)));
-  }
+  // A probe that only shows a latency would make a node look busy under any load.
+  const Duration duration = routine_sample.IsBusy() ? kMinIdleLatency / 2 : 2 * kMinIdleLatency;
+  const double byte_count =
+      std::max<double>(routine_sample.chunk_rate * (kProbedChunkDuration / 1.0s),
+                       min_byte_count * (1.0 * duration / (routine_sample.latency + 1us)));
   return std::bit_ceil(
       static_cast<uint32_t>(std::clamp<double>(byte_count, min_byte_count, kMaxProbeBytes)));
 }
@@ -99,7 +104,8 @@ void NodeThroughput::RecordComparison(const ThroughputSample& sample,
       has_waiting_uploads || conditions.is_marked ? kMinWaitingLatency : kMinIdleLatency;
   if (HasOwnStall(conditions))
     min_latency = std::max(min_latency, kSlowNodeFactor * conditions.stall);
-  const double ratio = sample.latency >= min_latency ? GetThroughputRatio(sample, reference) : 1;
+  double ratio = sample.latency >= min_latency ? GetThroughputRatio(sample, reference) : 1;
+  if (conditions.usual_peak_stall >= kMinNoisyPeakStall) ratio /= kNoisyRatioFactor;
   is_slow_ = ratio >= (conditions.is_marked ? kMinRenewalRatio : kSlowNodeFactor);
   if (ratio >= kMinBlockingRatio && has_waiting_uploads && !conditions.is_marked) {
     blocking_probe_count_ += conditions.slow_routine_latency > 0s ? 2 : 1;
@@ -120,8 +126,10 @@ void NodeThroughput::UpdateEvidence(const ThroughputSample& sample,
   const bool is_busy = LimitsUploads(sample, reference, conditions) &&
                        sample.latency >= std::max(kMinEvidenceLatency, 2 * conditions.stall);
   const double ratio = is_busy ? GetSpareRatio(sample, reference) : 1;
-  const double step = std::clamp(std::log(ratio / GetToleratedRatio(conditions)), -kMaxEvidenceLoss,
-                                 kMaxEvidenceGain);
+  const double max_gain =
+      conditions.usual_peak_stall >= kMinNoisyPeakStall ? kMaxNoisyEvidenceGain : kMaxEvidenceGain;
+  const double step =
+      std::clamp(std::log(ratio / GetToleratedRatio(conditions)), -kMaxEvidenceLoss, max_gain);
   evidence_ = std::clamp(evidence_ + step, 0.0, kMinLimitingEvidence);
 }
 

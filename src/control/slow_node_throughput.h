@@ -16,6 +16,7 @@ struct ThroughputSample {
   Duration latency{};       // Of the quickest probe.
   double probe_rate = 0;    // Of the probes together.
   double chunk_rate = 0;    // Of the chunks that the node stored and served in the last second.
+  double store_rate = 0;    // The part of `chunk_rate` that it stored.
 
   bool IsBusy() const { return chunk_rate >= probe_rate; }
 };
@@ -34,9 +35,10 @@ class NodeThroughput {
     bool is_mark_costly = false;  // New chunks would get one copy fewer, or no fragments.
     bool delays_uploads = false;  // See ProbePeersReply::delaying_nodes.
     // The peers' peak of the last seconds. Their present rate is 0 if they wait for a slow node.
-    double recent_chunk_rate = 0;
-    Duration stall{};        // The longest recent delay of the node's timer.
-    Duration usual_stall{};  // That of the median node.
+    double recent_store_rate = 0;
+    Duration stall{};             // The longest recent delay of the node's timer.
+    Duration usual_stall{};       // That of the median node.
+    Duration usual_peak_stall{};  // The median node's longest delay of about the last 10 s.
     // Of the routine probe, if that preceded the sample in the same round and was slow too.
     Duration slow_routine_latency{};
   };

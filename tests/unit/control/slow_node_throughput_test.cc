@@ -10,13 +10,15 @@ ThroughputSample CreateThroughputSample(double chunk_rate, double probe_rate) {
   return {.byte_count = kMiB,
           .latency = std::chrono::duration_cast<Duration>(3.0s * kMiB / (probe_rate * 1e6)),
           .probe_rate = probe_rate * 1e6,
-          .chunk_rate = chunk_rate * 1e6};
+          .chunk_rate = chunk_rate * 1e6,
+          .store_rate = chunk_rate * 1e6};
 }
 
 // Returns the number of equal comparisons after which the node limits the pool, or 0 if it never
 // does.
 int CountComparisonsUntilLimit(const ThroughputSample& sample, const ThroughputSample& reference,
-                               const NodeThroughput::Conditions& conditions = {}) {
+                               NodeThroughput::Conditions conditions = {}) {
+  conditions.recent_store_rate = reference.store_rate;
   NodeThroughput throughput;
   for (int count = 1; count <= 1000; ++count) {
     throughput.RecordComparison(sample, reference, conditions);
@@ -53,6 +55,19 @@ TEST(NodeThroughputTest, ACostlyMarkAndAStallingNodeNeedAHigherRatio) {
     EXPECT_EQ(CountComparisonsUntilLimit(sample, CreateThroughputSample(110, 140), conditions), 0);
     EXPECT_EQ(CountComparisonsUntilLimit(sample, CreateThroughputSample(110, 500), conditions), 3);
   }
+}
+
+TEST(NodeThroughputTest, ReadsAloneLimitNoPool) {
+  ThroughputSample reference = CreateThroughputSample(110, 140);
+  reference.store_rate = 0;
+  EXPECT_EQ(CountComparisonsUntilLimit(CreateThroughputSample(110, 25), reference), 0);
+}
+
+TEST(NodeThroughputTest, AMarkNeedsOverFourSecondsIfMostNodesHaveStalled) {
+  EXPECT_GT(
+      CountComparisonsUntilLimit(CreateThroughputSample(110, 25), CreateThroughputSample(110, 500),
+                                 {.usual_peak_stall = 30ms}),
+      8);
 }
 
 TEST(NodeThroughputTest, SaturatedProbersRenewNoMark) {
