@@ -40,9 +40,9 @@ constexpr int kOwnStallFactor = 2;
 constexpr double kMinLimitingEvidence = 1;
 // A single stall can spoil a comparison, so a mark needs three of them.
 constexpr double kMaxEvidenceGain = 0.4;
-constexpr double kMaxEvidenceLoss = 0.2;
 // While the median node has stalled this long, a mark needs ten comparisons, or twice the ratio.
 constexpr Duration kMinNoisyPeakStall = 15ms;
+constexpr Duration kMaxNoisyLatency = 150ms;
 constexpr double kMaxNoisyEvidenceGain = 0.1;
 constexpr double kNoisyRatioFactor = 2;
 // Scheduling noise decides between quicker probes.
@@ -72,6 +72,14 @@ bool LimitsUploads(const ThroughputSample& sample, const ThroughputSample& refer
                    const NodeThroughput::Conditions& conditions) {
   return conditions.recent_store_rate >=
          std::max(sample.probe_rate, reference.probe_rate / kLightLoadDivisor);
+}
+
+// True if passing steal time can explain `sample`, and uploads do not wait long for its node.
+bool MayBeNoise(const ThroughputSample& sample, const ThroughputSample& reference,
+                const NodeThroughput::Conditions& conditions) {
+  return conditions.usual_peak_stall >= kMinNoisyPeakStall && !conditions.delays_uploads &&
+         !(LimitsUploads(sample, reference, conditions) &&
+           (conditions.is_marked || sample.latency >= kMaxNoisyLatency));
 }
 
 }  // namespace
@@ -105,7 +113,7 @@ void NodeThroughput::RecordComparison(const ThroughputSample& sample,
   if (HasOwnStall(conditions))
     min_latency = std::max(min_latency, kSlowNodeFactor * conditions.stall);
   double ratio = sample.latency >= min_latency ? GetThroughputRatio(sample, reference) : 1;
-  if (conditions.usual_peak_stall >= kMinNoisyPeakStall) ratio /= kNoisyRatioFactor;
+  if (MayBeNoise(sample, reference, conditions)) ratio /= kNoisyRatioFactor;
   is_slow_ = ratio >= (conditions.is_marked ? kMinRenewalRatio : kSlowNodeFactor);
   if (ratio >= kMinBlockingRatio && has_waiting_uploads && !conditions.is_marked) {
     blocking_probe_count_ += conditions.slow_routine_latency > 0s ? 2 : 1;
@@ -127,9 +135,9 @@ void NodeThroughput::UpdateEvidence(const ThroughputSample& sample,
                        sample.latency >= std::max(kMinEvidenceLatency, 2 * conditions.stall);
   const double ratio = is_busy ? GetSpareRatio(sample, reference) : 1;
   const double max_gain =
-      conditions.usual_peak_stall >= kMinNoisyPeakStall ? kMaxNoisyEvidenceGain : kMaxEvidenceGain;
+      MayBeNoise(sample, reference, conditions) ? kMaxNoisyEvidenceGain : kMaxEvidenceGain;
   const double step =
-      std::clamp(std::log(ratio / GetToleratedRatio(conditions)), -kMaxEvidenceLoss, max_gain);
+      std::clamp(std::log(ratio / GetToleratedRatio(conditions)), -max_gain / 2, max_gain);
   evidence_ = std::clamp(evidence_ + step, 0.0, kMinLimitingEvidence);
 }
 
