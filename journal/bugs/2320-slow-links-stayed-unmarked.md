@@ -10,4 +10,4 @@ that of a saturated disk delays a probe by hundreds of milliseconds, so equal no
 **A probable cause of the 44% loss in [2040](../decisions/2040-scale-on-separate-machines.md).** With two slow disks of 12, every run of the old code on an idle machine also marked two or three healthy nodes,
 and kept 0.36 to 0.48 of the healthy nodes' share. With only the two marks it is 0.64 to 0.70. The runs of 2040 were not repeated.
 
-**Tests.** `SlowThroughputTest.SaturatedNodesOfEqualThroughputGetNoMark`, `NodeThroughputTest`, and `test_nodes_with_slow_links_are_marked`, which was an expected failure.
+**Tests.** `FastLinksTest`, `SlowThroughputTest.SaturatedNodesOfEqualThroughputGetNoMark`, `NodeThroughputTest`, and `test_nodes_with_slow_links_are_marked`, which was an expected failure.

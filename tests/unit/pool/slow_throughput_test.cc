@@ -163,6 +163,23 @@ INSTANTIATE_TEST_SUITE_P(Disks, SlowThroughputTest,
                                                         .resource = LimitedResource::kDisk}),
                          FormatCaseName);
 
+class FastLinksTest : public SlowThroughputTest {};
+
+// Even the slow links return the largest probe within 100 ms.
+TEST_P(FastLinksTest, ExactlyTheSlowerLinksAreMarked) {
+  std::ranges::fill(rates_, 200 * kMiB);
+  for (size_t index = 0; index < rates_.size(); ++index) SetRate(index, rates_[index]);
+  SlowDownNodes();
+  while (marked_indexes_.size() < 2 && GetTime() < fault_time_ + 10s) simulator_.RunFor(100ms);
+  EXPECT_EQ(marked_indexes_, std::set<size_t>({1, 2})) << mark_changes_;
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, FastLinksTest,
+                         testing::Values(ThroughputCase{.resource = LimitedResource::kInboundLink,
+                                                        .slow_node_count = 2,
+                                                        .rate_divisor = 4}),
+                         FormatCaseName);
+
 class SlowThroughputTable : public SlowThroughputTest {};
 
 TEST_P(SlowThroughputTable, PrintRow) {
