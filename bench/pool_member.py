@@ -7,6 +7,7 @@ in the pool under test.
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -62,6 +63,10 @@ class PoolMember:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.poll_seconds = min(0.005 * self.count, 0.25)
         self.directory.mkdir(parents=True, exist_ok=True)
+        # A mount accepts a journal on tmpfs only if its configuration is there too.
+        for role in HOST_ROLES:
+            destination = self.directory / f"{role}.config"
+            shutil.copytree(pool / f"config/{role}-{index}", destination, dirs_exist_ok=True)
         template = pool / f"config/node-{index}/node.toml"
         self.node_config = template.with_name("member.toml")
         paths = json.dumps([str(directory / "node") for directory in directories])
@@ -70,7 +75,7 @@ class PoolMember:
         )
 
     def get_host_flags(self, role: str) -> list[str]:
-        config = self.admin.directory / f"config/{role}-{self.index}/host.toml"
+        config = self.directory / f"{role}.config/host.toml"
         return [f"--config={config}", f"--journal={self.directory / role}.journal"]
 
     def start_process(self, name: str, *arguments: str) -> None:

@@ -1,8 +1,13 @@
 #include "cli/journal_disk.h"
 
 #include <absl/strings/strip.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 
+#include <filesystem>
+
+#include "admin/pool_directory.h"
 #include "base/checksum.h"
 #include "config/paths.h"
 #include "io/posix_file.h"
@@ -15,6 +20,21 @@ namespace {
 std::string GetRecordPath(const std::string& config_path, const std::string& journal_path) {
   const std::string path = GetAbsolutePath(journal_path);
   return fmt::format("{}.journal-disk-{:08x}", config_path, ComputeCrc32c(path));
+}
+
+bool IsMemoryFilesystem(const std::string& mount_point) {
+  struct statfs filesystem{};
+  return statfs(mount_point.c_str(), &filesystem) == 0 &&
+         (filesystem.f_type == TMPFS_MAGIC || filesystem.f_type == RAMFS_MAGIC);
+}
+
+// A pool's directory has the configuration of each host as config/NAME/host.toml.
+bool IsInPoolDirectory(const std::string& config_path, const std::string& path) {
+  std::error_code error;
+  const std::string pool_directory =
+      std::filesystem::canonical(config_path, error).parent_path().parent_path().parent_path();
+  return !error && path.starts_with(pool_directory + "/") &&
+         PathExists(GetAdminConfigPath(pool_directory));
 }
 
 }  // namespace
@@ -44,6 +64,18 @@ void RecordJournalDisk(const std::string& config_path, const std::string& journa
     spdlog::warn("a later mount cannot check that the journal's disk is mounted at {}: {}",
                  mount_point, status.message());
   }
+}
+
+Status CheckJournalPersistence(const std::string& config_path, const std::string& journal_path) {
+  const std::string mount_point = FindMountPoint(journal_path);
+  if (!IsMemoryFilesystem(mount_point) || IsInPoolDirectory(config_path, journal_path)) return {};
+  // A diskless host has its configuration in a root filesystem in memory, and is no benchmark.
+  if (mount_point != "/" && mount_point == FindMountPoint(GetAbsolutePath(config_path))) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "journal {} is on a filesystem in memory (tmpfs or ramfs at {}), so a reboot "
+                   "would lose confirmed writes; choose a path on a local disk. If that journal "
+                   "has changes, first mount it with --read-only and run `hivefs drain`",
+                   journal_path, mount_point);
 }
 
 }  // namespace hivefs

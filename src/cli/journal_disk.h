@@ -14,4 +14,9 @@ Status CheckJournalDisk(const std::string& config_path, const std::string& journ
 // Follows the check. Logs a warning if it cannot write the record.
 void RecordJournalDisk(const std::string& config_path, const std::string& journal_path);
 
+// Fails if the resolved `journal_path` is on tmpfs or ramfs, where a reboot would lose confirmed
+// writes. Local clusters and benchmarks are exempt: their journals are in their pool's directory,
+// or on the same filesystem as their configuration, which a reboot removes too.
+Status CheckJournalPersistence(const std::string& config_path, const std::string& journal_path);
+
 }  // namespace hivefs

@@ -182,6 +182,8 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
   options.read_only = arguments.read_only || arguments.snapshot ||
                       arguments.fuse.kernel_options.IsReadOnly() ||
                       identity.role == Role::kReadOnlyHost;
+  // A read-only mount confirms no write.
+  if (!options.read_only) HIVEFS_TRY(CheckJournalPersistence(config.path, options.journal_path));
   return options;
 }
 

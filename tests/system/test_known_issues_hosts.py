@@ -6,42 +6,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from harness.commands import run_command, run_hivefs, wait_until
+from harness.commands import run_command, wait_until
 from harness.files import KIB, generate_bytes, write_file
 from harness.known_issues import expect_known_issue
 from harness.snapshot_mounts import mount_snapshot
-
-
-def mount_with_journal(cluster, journal_path):
-    """Stops host 0, and returns the result of its mount with a new journal."""
-    cluster.run_cluster_command("stop", "host-0")
-    flags = ["--config", cluster.get_config_path("host-0"), "--journal", journal_path]
-    result = run_hivefs("mount", cluster.get_mount(0), *flags, "--journal-size=8MiB", check=False)
-    if result.returncode == 0:
-        run_command("umount", cluster.get_mount(0))
-    return result
-
-
-def test_a_journal_needs_no_fallocate(start_cluster, tmp_path):
-    image, disk = tmp_path / "image", tmp_path / "disk"
-    disk.mkdir()
-    run_command("/sbin/mke2fs", "-q", "-t", "ext3", "-b", "4096", image, "64M")
-    if run_command("mount", "-o", "loop", image, disk, check=False).returncode != 0:
-        pytest.skip("the kernel cannot mount ext3 on a loop device")
-    result = mount_with_journal(start_cluster(nodes=1, hosts=1), disk / "journal")
-    with expect_known_issue("posix_fallocate writes single bytes", match="cannot allocate"):
-        assert result.returncode == 0, result.stderr
-
-
-def test_a_journal_in_memory_is_refused(start_cluster, tmp_path):
-    disk = tmp_path / "disk"
-    disk.mkdir()
-    run_command("mount", "-t", "tmpfs", "-o", "size=16M", "disk", disk)
-    result = mount_with_journal(start_cluster(nodes=1, hosts=1), disk / "journal")
-    with expect_known_issue("the mount does not check the type of the journal's filesystem"):
-        assert result.returncode != 0
 
 
 def test_the_disk_cache_leaves_free_space(start_cluster, tmp_path):

@@ -170,6 +170,9 @@ Task<Status> JournalFile::ExtendWithZeros(uint64_t old_size, uint64_t new_size) 
   Status status;
   // XFS needs free space for the whole size, also if the file already has most of it.
   if (old_size == 0) status = co_await file_->Allocate(new_size);
+  // The allocation only makes the file contiguous and finds a full disk early. Without
+  // fallocate(2), as on ext3, the C library writes single bytes, which a direct file refuses.
+  if (status.ToErrno() == EINVAL || status.ToErrno() == EOPNOTSUPP) status = {};
   for (uint64_t offset = old_size; status.ok() && offset < new_size; offset += zeros.size()) {
     status = co_await file_->Write(offset, {zeros.Share(0, new_size - offset)});
   }
