@@ -192,10 +192,13 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, O
   if (reply.fair_upload_rate) {
     // Each batch has an equal part for every node, and so advances at the pace of the slowest.
     const uint64_t rate = *reply.fair_upload_rate * router_.GetShardMap()->nodes.size();
-    if (rate <= GetFairRate().value_or(UINT64_MAX)) {
+    const TimePoint now = GetTime();
+    if (rate <= fair_rate_ || now >= lowest_rate_end_time_) {
       fair_rate_ = rate;
-      fair_rate_end_time_ = GetTime() + kFairRateRetention;
+      lowest_rate_end_time_ = now + kFairRateRetention;
     }
+    // Without any rate, the throttle would at once admit as much as the recent duplicates allow.
+    fair_rate_end_time_ = now + kFairRateRetention;
   }
   co_return std::move(reply.answers);
 }

@@ -88,6 +88,7 @@ class ChunkUploader {
   std::function<Duration()> get_replay_spare_time_;  // Null except in a replay.
   TimePoint next_expedite_time_ = TimePoint::min();
   uint64_t fair_rate_ = 0;
+  TimePoint lowest_rate_end_time_ = TimePoint::min();  // A higher rate then replaces `fair_rate_`.
   TimePoint fair_rate_end_time_ = TimePoint::min();
   uint64_t prepare_epoch_ = 0;
   // A hash of each full shard, by the start of its range. Unlike an id, it outlasts a split.

@@ -56,6 +56,7 @@ class SaturatedPoolTest : public OpenFileFixture<SimulationTest> {
       const HostStatus status = GetHostStatus(file.host_index);
       byte_count += status.uploaded_bytes;
       max_lag_ms_ = std::max(max_lag_ms_, status.backlog_age_ms);
+      max_backlog_bytes_ = std::max(max_backlog_bytes_, status.backlog_bytes);
     }
     return byte_count;
   }
@@ -92,6 +93,7 @@ class SaturatedPoolTest : public OpenFileFixture<SimulationTest> {
   std::vector<TestFile> files_;
   bool is_stopped_ = false;
   uint64_t max_lag_ms_ = 0;
+  uint64_t max_backlog_bytes_ = 0;  // Of one host.
   TaskScope tasks_;
 };
 

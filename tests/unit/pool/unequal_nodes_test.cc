@@ -60,6 +60,7 @@ TEST_F(MixedWritersTest, HostsThatChangeFromDuplicatesToNewDataHaveASmallBacklog
   files_ = files;
   MeasureRate(16s);
   EXPECT_LT(max_lag_ms_, 10'000);
+  EXPECT_LT(max_backlog_bytes_, 10 * kMiB);
 }
 
 // The load leaves the nodes' links idle most of the time.
