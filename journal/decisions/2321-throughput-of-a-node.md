@@ -25,6 +25,7 @@ These figures are simulated, with `SlowThroughputTable`, unless they name machin
 - **Remembering the peers' probe rate from before the mark.** Saturated probers limit every probe, so a recovered node would have stayed marked for as long as the load.
 - **A chunk rate from the start of the round,** or from the last reply that arrived, hid a link at a fiftieth for up to 18 s.
 - **Ignoring the latency of a busy node** missed syncs of 1 s, which lower no throughput. A probe of 600 ms counts again.
+- **Unequal numbers of probers.** Of three nodes, the marked one had two probers and each peer one, so the mark of a link at a fifth lapsed under load. Equally many probes now count.
 - **Early marks while all nodes stall** failed 5 of 48 seeds of `OverloadedPoolTest`; now none.
 - **Counting reads as load, and probes of 16 KiB under a light load.** On 24 shared virtual machines the first version marked 4 nodes while hosts only read, and 5 under a light load with imitated steal time.
   Doubling all ratios in such a pool then left two links at an eighth unmarked, so only those of nodes for which no upload waits double. The simulator shows neither of those false marks, so only such machines can confirm the correction.

@@ -62,11 +62,10 @@ ThroughputSample GetMeanSample(const std::map<NodeId, ThroughputSample>& samples
   return mean;
 }
 
-// Adds the probes to the chunk rates in `sample`.
+// Adds the probes, with their sorted `latencies`, to the chunk rates in `sample`.
 // The probes started together, so any number of the quickest ones shows a rate that the node has.
 ThroughputSample CreateSample(uint32_t byte_count, std::vector<Duration> latencies,
                               ThroughputSample sample) {
-  std::ranges::sort(latencies);
   sample.byte_count = byte_count;
   sample.latency = latencies.front();
   for (double total_bytes = 0; const Duration latency : latencies) {
@@ -373,8 +372,17 @@ Task<SlowNodeDetector::NodeSamples> SlowNodeDetector::ProbeNodes(const ShardMap&
       latencies.erase(node);
     }
   }
+  // In a small pool, a node that sends no probes receives one more than its peers. Counting that
+  // one would overstate its rate.
+  const auto common_probe_count = static_cast<size_t>(std::max<ptrdiff_t>(
+      std::ranges::count_if(map.nodes,
+                            [this](const NodeInfo& node) { return CanSendProbes(node.id); }) -
+          1,
+      1));
   NodeSamples samples;
   for (auto& [node, node_latencies] : latencies) {
+    std::ranges::sort(node_latencies);
+    node_latencies.resize(std::min(node_latencies.size(), common_probe_count));
     if (targets.contains(node))
       samples[node] = CreateSample(byte_count, std::move(node_latencies), chunk_rates_[node]);
   }
