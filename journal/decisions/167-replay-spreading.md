@@ -53,3 +53,5 @@ The guess was that the delay would halve the excess. It gains about a quarter in
 range of all runs, so the gain is not established. It stays because it costs a waiter nothing, and because it overlaps
 some hosts' lookups with others' uploads, which is the likely reason for 11.2 s against 15.0. What remains on one
 machine is the cost of starting hosts; a full TLS handshake for each of a host's 48 connections is the next thing to cut.
+
+This delay was later replaced by a schedule on the nodes: [2360](2360-replay-storm.md).
