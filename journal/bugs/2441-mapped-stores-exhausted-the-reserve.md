@@ -21,5 +21,9 @@ A job stored 160 MiB to a mapping in a full pool, and another host could then no
 **Cost.** Stores that 2180 committed beyond these bounds are now discarded, with a report. No bound can avoid that, because FUSE cannot fail the page fault of a store.
 A host that reaches no node still fills its journal with writebacks, as with writes, and commits them into the reserve later.
 
+**A second bug.** An independent tester (a model) found that a linker's `munmap` and `rename` then published a file with half of its pages missing, and no call failed.
+Discarded stores set only the journal's loss flag, which a rename does not read. They now also fail the first rename or link of the file, and the first rename of each ancestor
+(`test_no_rename_publishes_a_file_with_discarded_stores`). That mark is in memory, so it does not outlast the mount or reach another host.
+
 **Tests.** `test_stores_leave_the_reserve_to_confirmed_writes`, with one and three jobs, and `test_stores_exceed_a_quota_by_at_most_the_journal_size`.
 The test of a full pool with a full journal now meets the reserve's bound first, so it runs twice: connected, and cut off so that the journal fills.

@@ -108,8 +108,8 @@ Task<Status> Filesystem::Drain() {
                               "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
 
-void Filesystem::RecordDiscardedStores() {
-  host_->context.pipeline->journal().RecordLostChanges({});
+void Filesystem::RecordDiscardedStores(InodeId inode) {
+  host_->context.lost_changes.RecordDiscardedStores(inode);
 }
 
 void Filesystem::AcknowledgeLoss() { host_->supervisor.AcknowledgeLoss(); }

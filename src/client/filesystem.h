@@ -53,8 +53,8 @@ class Filesystem {
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();
-  // Makes Drain fail, for stores to a mapping that the host could not apply.
-  void RecordDiscardedStores();
+  // Makes Drain and the next rename of `inode` fail, for mapped stores that the host cannot apply.
+  void RecordDiscardedStores(InodeId inode);
   void AcknowledgeLoss();
   // Exports the files whose chunks the journal's disk keeps failing to read, without those chunks.
   void ExportUnreadableFiles();

@@ -76,14 +76,17 @@ def test_stores_beyond_the_space_of_a_full_pool_count_as_a_loss(start_cluster, i
     )
     mount = cluster.get_mount(0)
     address = map_file(mount / "file", 48 * MIB, os.O_CREAT)
-    fill_until_refused(cluster, mount, errno.ENOSPC)
+    with open_descriptor(mount / "probe", os.O_WRONLY | os.O_CREAT) as probe:
+        fill_pool_with_live_data(cluster)
+        wait_until(lambda: is_write_refused(probe))
     if not is_connected:
         cluster.partition("host-0")
     store_and_unmap(address, generate_bytes(48 * MIB))
     cause = "reserve is for confirmed writes" if is_connected else "and the journal are full"
     wait_until(lambda: cause in cluster.read_log("host-0"), 60)
     cluster.heal("host-0")
-    (mount / "filler").unlink()
+    for path in mount.glob("filler-*"):
+        path.unlink()
     cluster.collect_garbage()
     assert_loss_is_reported(cluster)
     cluster.assert_consistent()
@@ -172,3 +175,17 @@ def test_stores_exceed_a_quota_by_at_most_the_journal_size(start_cluster):
     for name, address in addresses.items():
         LIBC.munmap(ctypes.c_void_p(address), sizes[name])
     cluster.drain(0)
+
+
+@pytest.mark.parametrize("renamed_path", ["output/frame", "output"])
+def test_no_rename_publishes_a_file_with_discarded_stores(start_cluster, renamed_path):
+    cluster = start_cluster(nodes=1, hosts=1, journal_size="8MiB")
+    cluster.run_admin("project", "create", "show", "/show", "--max-size", "2MiB")
+    directory = cluster.get_mount(0) / "show"
+    (directory / "output").mkdir()
+    address = map_file(directory / "output/frame", 24 * MIB, os.O_CREAT)
+    fill_until_refused(cluster, directory, errno.EDQUOT)
+    store_and_unmap(address, generate_bytes(24 * MIB))
+    with expect_errno(errno.EIO):
+        (directory / renamed_path).rename(directory / "published")
+    assert_loss_is_reported(cluster)

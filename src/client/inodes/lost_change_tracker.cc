@@ -14,14 +14,23 @@ Status MakeLossError(InodeId inode) {
 }  // namespace
 
 // The rename of any ancestor may be the one that publishes the inode. The cache may lack some.
-void LostChangeTracker::RecordLoss(InodeId inode) {
+std::set<InodeId> LostChangeTracker::MarkUnreportedLoss(InodeId inode) {
   inodes_with_unmarked_ancestors_.insert(inode);
   std::set<InodeId> ids;
   while (ids.insert(inode).second) {
     if (const HostInodePointer cached = inodes_.Find(inode)) inode = cached->state.parent;
   }
-  pipeline_.journal().RecordLostChanges(ids);
-  inodes_with_unreported_loss_.merge(ids);
+  inodes_with_unreported_loss_.insert(ids.begin(), ids.end());
+  return ids;
+}
+
+void LostChangeTracker::RecordLoss(InodeId inode) {
+  pipeline_.journal().RecordLostChanges(MarkUnreportedLoss(inode));
+}
+
+void LostChangeTracker::RecordDiscardedStores(InodeId inode) {
+  MarkUnreportedLoss(inode);
+  pipeline_.journal().RecordLostChanges({});
 }
 
 Status LostChangeTracker::CheckNoLoss(InodeId inode) const {

@@ -15,6 +15,9 @@ class LostChangeTracker {
       : router_(router), pipeline_(pipeline), inodes_(inodes) {}
 
   void RecordLoss(InodeId inode);
+  // The inode is not reverted and stays usable, so only its first rename or link fails, and the
+  // first rename of each ancestor.
+  void RecordDiscardedStores(InodeId inode);
   void ForgetLoss(InodeId inode);
 
   // Fails if changes of `inode` will never commit.
@@ -25,6 +28,9 @@ class LostChangeTracker {
   Task<Status> ReportLoss(HostInodePointer inode);
 
  private:
+  // Returns `inode` and its cached ancestors.
+  std::set<InodeId> MarkUnreportedLoss(InodeId inode);
+
   ShardRouter& router_;
   RecordPipeline& pipeline_;
   InodeCache& inodes_;

@@ -58,7 +58,7 @@ void FileMappings::RecordFailedWriteback(const KernelFileInode& node, const Stat
                   error.message());
   }
   writeback_errors_.RecordError(node, error);
-  filesystem_.RecordDiscardedStores();
+  filesystem_.RecordDiscardedStores(node.inode);
 }
 
 // Linux 6.1 writes back a copy of a page, and only a holder of the inode lock can wait for that. It
