@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "async/wait.h"
+#include "client/push/push_session.h"
 #include "node_status/pool_space.h"
 
 namespace hivefs {
