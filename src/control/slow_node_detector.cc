@@ -13,6 +13,10 @@ constexpr Duration kRoundInterval = 500ms;
 constexpr size_t kProberCount = 3;
 constexpr size_t kReferenceCount = 3;
 constexpr uint32_t kRoutineProbeBytes = 16 * kKiB;
+// If the routine probe of every node takes this long, no node stands out, and the probes may take
+// much of a slow link that all of them cross. The next round then waits.
+constexpr Duration kMinCongestedLatency = 500ms;
+constexpr Duration kCongestionPause = 5s;
 // A call to a node that sends no bytes at all fails sooner, and not with kTimeout.
 constexpr Duration kProberTimeout = kProbeTimeout + 500ms;
 // A routine probe of this latency shows that the node is slow even without any load.
@@ -119,6 +123,7 @@ Task<> SlowNodeDetector::RunRounds() {
     start_time = GetTime();
     const std::map<NodeId, ProbeVerdict> verdicts = co_await RunRound(*map);
     if (marks_.RecordRound(verdicts, start_time, GetTime())) on_mark_();
+    if (std::exchange(are_probes_congesting_, false)) co_await SleepFor(kCongestionPause);
   }
 }
 
@@ -136,6 +141,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   const NodeSamples samples = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
   if (samples.empty()) co_return verdicts;
   const ThroughputSample& median = samples.at(FindMedianNode(samples));
+  are_probes_congesting_ = std::ranges::all_of(
+      samples, [](const auto& sample) { return sample.second.latency >= kMinCongestedLatency; });
   // A node that often lacks a processor answers some probes at once, but its timer is late.
   const Duration usual_peak_stall = UpdatePeakStalls(nodes);
   const Duration min_outlier_stall = std::max(kMinLastingDelay, kSlowNodeFactor * usual_peak_stall);

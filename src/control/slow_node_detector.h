@@ -65,6 +65,7 @@ class SlowNodeDetector {
   std::map<NodeId, NodeThroughput> throughputs_;
   std::map<NodeId, TimePoint> next_comparison_times_;
   std::map<NodeId, int> delay_scores_;
+  bool are_probes_congesting_ = false;  // In the last round.
   TaskScope tasks_;
 };
 
