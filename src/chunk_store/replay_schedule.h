@@ -13,7 +13,7 @@ namespace hivefs {
 //
 // Replays always get kMinGrantedBytes at once. Beyond that they get the rate that grants all of
 // their waiting bytes by the earliest deadline. If the node is slower than that rate, the schedule
-// delays nothing. It measures nothing, and does no I/O.
+// delays nothing. It does no I/O.
 class ReplaySchedule {
  public:
   void AddRequest(const std::string& host_name, uint64_t byte_count, TimePoint deadline,
@@ -32,15 +32,16 @@ class ReplaySchedule {
 
   size_t GetRequestCount() const { return deadlines_.size(); }
 
-  // Requires a waiting request. While the result is false, some granted bytes have yet to return.
+  // Requires a waiting request.
   bool AllowsGrant(uint64_t byte_count, TimePoint now) const {
     return host_names_.size() < kMinStormHostCount || granted_bytes_ == 0 ||
            granted_bytes_ + byte_count <= kMinGrantedBytes ||
-           now >= std::min(next_grant_time_, *deadlines_.begin());
+           now >= std::min({next_grant_time_, *deadlines_.begin(), progress_time_ + kMaxStall});
   }
 
   // Call it before RemoveRequest.
   void RecordGrant(uint64_t byte_count, TimePoint now) {
+    if (granted_bytes_ == 0) progress_time_ = now;
     granted_bytes_ += byte_count;
     const Duration spare_time = std::max<Duration>(*deadlines_.begin() - now, 0s);
     const double share = static_cast<double>(byte_count) / static_cast<double>(waiting_bytes_ + 1);
@@ -49,7 +50,10 @@ class ReplaySchedule {
                    now - kMaxDeviation, now + kMaxDeviation);
   }
 
-  void RecordReturn(uint64_t byte_count) { granted_bytes_ -= byte_count; }
+  void RecordReturn(uint64_t byte_count, TimePoint now) {
+    granted_bytes_ -= byte_count;
+    progress_time_ = now;
+  }
 
  private:
   // Fewer replays burden the node no more than as many ordinary writers.
@@ -58,12 +62,15 @@ class ReplaySchedule {
   static constexpr uint64_t kMinGrantedBytes = 512 * kKiB;
   // Grants that were earlier or later than the schedule by more than this are not made up for.
   static constexpr Duration kMaxDeviation = 50ms;
+  // If no credit returns for this long, failed hosts may hold them all, and nothing is delayed.
+  static constexpr Duration kMaxStall = 200ms;
 
   std::set<std::string> host_names_;  // At most kMinStormHostCount.
   TimePoint last_request_time_ = TimePoint::min();
   std::multiset<TimePoint> deadlines_;  // One for each waiting request.
   uint64_t waiting_bytes_ = 0;
   uint64_t granted_bytes_ = 0;
+  TimePoint progress_time_ = TimePoint::min();
   TimePoint next_grant_time_ = TimePoint::min();
 };
 

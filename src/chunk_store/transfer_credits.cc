@@ -146,6 +146,14 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
   return waiter.promise.GetFuture();
 }
 
+void TransferCredits::AdvanceSchedule() {
+  {
+    const MutexLock lock(state_->mutex);
+    state_->last_request_time = GetTime();
+  }
+  GrantCredits(state_, 0);
+}
+
 void TransferCredits::FailWaiters(ShardId shard, const Status& error) {
   std::vector<State::Waiter> failed;
   {
@@ -235,7 +243,7 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
   {
     const MutexLock lock(state->mutex);
     state->granted_bytes -= returned_bytes;
-    if (is_replay) state->replays.RecordReturn(returned_bytes);
+    if (is_replay) state->replays.RecordReturn(returned_bytes, state->last_request_time);
     while (!state->waiters.empty()) {
       const auto [due_time, oldest_order] = *state->due_times.begin();
       const bool is_overdue =

@@ -32,6 +32,9 @@ class TransferCredits {
                                          uint64_t memory_bytes, TimePoint due_time = kNoDeadline,
                                          ShardId shard = {},
                                          std::optional<TimePoint> replay_deadline = {});
+  // Grants what the ReplaySchedule allows by now. Call it periodically while a replay waits,
+  // because the credits of a host that has failed return only when they expire.
+  void AdvanceSchedule();
   // Ends the waiting requests of `shard` with `error`.
   void FailWaiters(ShardId shard, const Status& error);
   // Makes the host's requests overdue: those that wait, and those of the next `duration`.

@@ -16,6 +16,8 @@ constexpr uint64_t kArrivedClaimId = 2;
 constexpr uint64_t kReplayCreditFactor = 2;
 // A host that wrote while it had the hive to itself cannot drain its backlog with an equal share.
 constexpr Duration kOverdueAge = 2s;
+constexpr Duration kMaxReplayDelay = 10s;
+constexpr Duration kScheduleInterval = 25ms;
 constexpr Duration kUnwritablePollInterval = 100ms;
 // Replays are delayed only for this long after another request of a host.
 constexpr Duration kForegroundRetention = 5s;
@@ -26,7 +28,7 @@ std::optional<TimePoint> GetReplayDeadline(const ChunkNodeContext& node,
   if (!request.is_replay) return std::nullopt;
   const TimePoint now = GetTime();
   if (now > node.foreground_request_time.load() + kForegroundRetention) return now;
-  return now + (request.replay_spare_ms.value_or(0) * 1ms);
+  return now + std::min<Duration>(request.replay_spare_ms.value_or(0) * 1ms, kMaxReplayDelay);
 }
 
 // True if an upload would block the log, and with it GC. The map marks unwritable nodes as slow.
@@ -236,10 +238,21 @@ Task<Result<TransferCredit>> ChunkUploadService::AcquireCredit(
     const Identity& caller, uint64_t byte_count, uint64_t memory_bytes, TimePoint due_time,
     std::optional<TimePoint> replay_deadline) {
   HIVEFS_CO_TRY(shard_.replica.CheckLeader());
+  if (replay_deadline > GetTime()) {
+    last_replay_deadline_ = std::max(last_replay_deadline_, *replay_deadline);
+    if (schedule_scope_.size() == 0) schedule_scope_.Spawn(AdvanceReplaySchedule());
+  }
   Result<TransferCredit> credit = co_await shard_.node.upload_credits.Acquire(
       caller.name, byte_count, memory_bytes, due_time, shard_.id, replay_deadline);
   HIVEFS_CO_TRY(shard_.replica.CheckLeader());
   co_return credit;
+}
+
+Task<> ChunkUploadService::AdvanceReplaySchedule() {
+  while (GetTime() <= last_replay_deadline_) {
+    co_await SleepFor(kScheduleInterval);
+    shard_.node.upload_credits.AdvanceSchedule();
+  }
 }
 
 // The uploads go to the next leader, so their credits would be idle until the claims expire.

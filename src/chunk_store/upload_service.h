@@ -38,6 +38,8 @@ class ChunkUploadService {
                                              uint64_t memory_bytes, TimePoint due_time,
                                              std::optional<TimePoint> replay_deadline = {});
 
+  Task<> AdvanceReplaySchedule();
+
   // Returns for how long the records waited for others, which ends at `due_time` at the latest.
   Task<Result<Duration>> StoreRecords(const Identity& caller, std::vector<ContainerRecord> records,
                                       TimePoint due_time);
@@ -53,6 +55,8 @@ class ChunkUploadService {
   ReplicationPacer pacer_{shard_.replica};
   UploadBatcher batcher_{shard_.node.upload_credits,
                          std::bind_front(&ChunkUploadService::CommitBatch, this)};
+  TimePoint last_replay_deadline_ = TimePoint::min();
+  TaskScope schedule_scope_;
 };
 
 }  // namespace hivefs

@@ -123,6 +123,19 @@ TEST_F(ReplayBystanderTest, AReaderDoesNotWaitForTheScheduleOfAReplay) {
   EXPECT_LT((GetTime() - storm_start_time_) / 1ms, 2500);
 }
 
+TEST_F(ReplayBystanderTest, HostsThatFailDuringAStormDoNotStallTheSchedule) {
+  FillJournals(2 * kMiB, 500ms);
+  PublishFiles(5);
+  StartStorm();
+  simulator_.RunFor(150ms);
+  const auto failed_files = ListStormFiles().first(kStormHostCount - 4);
+  for (const TestFile file : failed_files) GetProcess(file.host_index).CutPower();
+  for (const TestFile file : ListStormFiles().last(4)) {
+    while (GetHostStatus(file.host_index).backlog_record_count > 0) simulator_.RunFor(10ms);
+  }
+  EXPECT_LT((GetTime() - storm_start_time_) / 1ms, 10'000);
+}
+
 // The small memory makes the lookups of duplicates take many round trips.
 class ReplayOfDuplicatesTest : public ReplayBystanderTest {
  protected:
