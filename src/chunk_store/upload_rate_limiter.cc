@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kRateLifetime = 12s;  // Two polls that wait for a silent node.
 constexpr Duration kMaxUploadBurst = 500ms;
 constexpr Duration kMaxAdmissionWait = 4s;
+constexpr Duration kLimitSuspension = 2s;
 constexpr Duration kRecentBatchAge = 2s;
 constexpr Duration kAdmissionPollInterval = 10ms;
 
@@ -30,6 +31,11 @@ void UploadRateLimiter::SetRate(std::optional<uint64_t> cost_per_second, TimePoi
 bool UploadRateLimiter::HasRate(TimePoint now) const {
   const MutexLock lock(mutex_);
   return now < expiry_time_;
+}
+
+void UploadRateLimiter::SuspendLimit(TimePoint now) {
+  const MutexLock lock(mutex_);
+  suspension_end_time_ = now + kLimitSuspension;
 }
 
 bool UploadRateLimiter::HasRecentBatch(TimePoint now) const {
@@ -66,7 +72,7 @@ bool UploadRateLimiter::IsAdmitted(double position, TimePoint now) {
 bool UploadRateLimiter::AdvanceAdmission(TimePoint now) {
   const Duration elapsed = std::max(now - update_time_, Duration::zero());
   update_time_ += elapsed;
-  if (now >= expiry_time_ || cost_per_second_ == UINT64_MAX) {
+  if (now >= expiry_time_ || now < suspension_end_time_ || cost_per_second_ == UINT64_MAX) {
     admitted_cost_ = enqueued_cost_;
     return false;
   }

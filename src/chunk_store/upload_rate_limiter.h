@@ -16,6 +16,8 @@ class UploadRateLimiter {
   void SetRate(std::optional<uint64_t> cost_per_second, TimePoint now);
   // True while some node owes over half of the copies that it may.
   bool HasRate(TimePoint now) const;
+  // No batch waits for the next seconds. For data that has no time left, such as a replay.
+  void SuspendLimit(TimePoint now);
   bool HasRecentBatch(TimePoint now) const;
   // Returns when `command` may be proposed. With the `credit_wait` that preceded it, that takes 4 s
   // at most, even if the rate is then exceeded, because hosts must commit within 10 s.
@@ -33,6 +35,7 @@ class UploadRateLimiter {
   TimePoint expiry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint update_time_ ABSL_GUARDED_BY(mutex_);
   TimePoint batch_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
+  TimePoint suspension_end_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   // Running totals. Their difference is the queue, or the unused allowance if it is negative.
   double enqueued_cost_ ABSL_GUARDED_BY(mutex_) = 0;
   double admitted_cost_ ABSL_GUARDED_BY(mutex_) = 0;

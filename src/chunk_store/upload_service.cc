@@ -18,6 +18,8 @@ constexpr uint64_t kReplayCreditFactor = 2;
 constexpr Duration kOverdueAge = 2s;
 constexpr Duration kMaxReplayDelay = 10s;
 constexpr Duration kScheduleInterval = 25ms;
+// Older data must commit at once, even if a slow node's debt then exceeds its limit.
+constexpr Duration kMaxPacedAge = 7s;
 constexpr Duration kUnwritablePollInterval = 100ms;
 // Replays are delayed only for this long after another request of a host.
 constexpr Duration kForegroundRetention = 5s;
@@ -206,6 +208,8 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   };
   const uint64_t byte_count = skip_claimed_chunks();
   if (request.claim_id == 0 || byte_count == 0) co_return Status();
+  if (request.is_replay || request.age_ms * 1ms >= kMaxPacedAge)
+    shard_.node.upload_limiter.SuspendLimit(GetTime());
 
   // The claim follows the credit, so that no host depends on another's position in the queue.
   const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());

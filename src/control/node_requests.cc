@@ -147,6 +147,7 @@ PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports
                                  .shard_split_bytes = UINT64_MAX};
   for (const auto& [node, report] : reports) {
     conditions.live_nodes.insert(node);
+    if (map.HasNodeFlag(node, &NodeInfo::is_slow)) conditions.marked_nodes.insert(node);
     if (report.IsFirstDiskLow()) conditions.low_first_disk_nodes.insert(node);
     if (!IsReadyForSplit(map, report)) conditions.splitting_nodes.insert(node);
     if (report.accepted_loss != AcceptedLossState::kNone) conditions.allows_splits = false;

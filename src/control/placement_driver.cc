@@ -311,10 +311,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   settled_map_version_ = 0;
   const ShardMap previous_map = map;
   FinishMoves(map);
-  PlacementConditions conditions = GetConditions(map, dead_node_timeout_);
-  for (const NodeInfo& node : map.nodes) {
-    if (node.is_slow) conditions.marked_nodes.insert(node.id);
-  }
+  const PlacementConditions conditions = GetConditions(map, dead_node_timeout_);
   map = PlanReplicaMoves(map, conditions);
   PostponeMovesToOutdatedNodes(previous_map, reports_, map);
   const std::vector<ShardId> due_splits = ListDueSplits(map, conditions);
