@@ -14,8 +14,10 @@ constexpr size_t kProberCount = 3;
 constexpr size_t kReferenceCount = 3;
 constexpr uint32_t kRoutineProbeBytes = 16 * kKiB;
 // If the routine probe of every node takes this long, no node stands out, and the probes may take
-// much of a slow link that all of them cross. The next round then waits.
+// much of a slow link that all of them cross. After this many such rounds in a row, which a stall
+// of a shared disk or machine does not cause, each further round waits.
 constexpr Duration kMinCongestedLatency = 500ms;
+constexpr size_t kMinCongestedRoundCount = 8;
 constexpr Duration kCongestionPause = 5s;
 // A call to a node that sends no bytes at all fails sooner, and not with kTimeout.
 constexpr Duration kProberTimeout = kProbeTimeout + 500ms;
@@ -123,7 +125,7 @@ Task<> SlowNodeDetector::RunRounds() {
     start_time = GetTime();
     const std::map<NodeId, ProbeVerdict> verdicts = co_await RunRound(*map);
     if (marks_.RecordRound(verdicts, start_time, GetTime())) on_mark_();
-    if (std::exchange(are_probes_congesting_, false)) co_await SleepFor(kCongestionPause);
+    if (congested_round_count_ >= kMinCongestedRoundCount) co_await SleepFor(kCongestionPause);
   }
 }
 
@@ -139,10 +141,14 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
       std::ranges::count_if(nodes, [this](NodeId node) { return CanSendProbes(node); }) > 2;
   delaying_nodes_.clear();
   const NodeSamples samples = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
-  if (samples.empty()) co_return verdicts;
+  if (samples.empty()) {
+    congested_round_count_ = 0;
+    co_return verdicts;
+  }
   const ThroughputSample& median = samples.at(FindMedianNode(samples));
-  are_probes_congesting_ = std::ranges::all_of(
+  const bool are_all_slow = std::ranges::all_of(
       samples, [](const auto& sample) { return sample.second.latency >= kMinCongestedLatency; });
+  congested_round_count_ = are_all_slow ? congested_round_count_ + 1 : 0;
   // A node that often lacks a processor answers some probes at once, but its timer is late.
   const Duration usual_peak_stall = UpdatePeakStalls(nodes);
   const Duration min_outlier_stall = std::max(kMinLastingDelay, kSlowNodeFactor * usual_peak_stall);

@@ -65,7 +65,7 @@ class SlowNodeDetector {
   std::map<NodeId, NodeThroughput> throughputs_;
   std::map<NodeId, TimePoint> next_comparison_times_;
   std::map<NodeId, int> delay_scores_;
-  bool are_probes_congesting_ = false;  // In the last round.
+  size_t congested_round_count_ = 0;  // Consecutive rounds in which every probe was slow.
   TaskScope tasks_;
 };
 
