@@ -309,6 +309,19 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2164](decisions/2164-commits-in-parts.md) The leader proposes a costly Commit in parts
 - [2088](decisions/2088-second-reading-of-changed-tests.md) Second reading of the tests that changed for 0.4.0 and 0.4.1
 - [2093](decisions/2093-main-job-after-the-fixes.md) The main job after the fixes of 0.4.1
+- [2300](decisions/2300-bounded-copy-debt.md) 2300: A bound for each node's debt of copies
+- [2321](decisions/2321-throughput-of-a-node.md) 2321: The throughput of a node
+- [2343](decisions/2343-time-until-settled.md) 2343: The time until a pool has settled
+- [2360](decisions/2360-replay-storm.md) 2360: The replay storm
+- [2361](decisions/2361-hot-chunks-with-fixed-seeds.md) 2361: Hot chunks with fixed seeds
+- [2380](decisions/2380-512-bit-cipher.md) The cipher on processors with AVX-512
+- [2381](decisions/2381-follower-sets.md) A few follower sets for each leader
+- [2401](decisions/2401-one-shard-for-concurrent-programs.md) One shard for the new directories of concurrent programs
+- [2402](decisions/2402-latency-of-a-frame.md) The latency of a frame
+- [2460](decisions/2460-full-size-before-and-after.md) 2460: The main job at full size, before and after the work on its limits
+- [2461](decisions/2461-slowest-files.md) 2461: The slowest files, and relieving a congested leader
+- [2463](decisions/2463-second-reading-of-changed-tests.md) Second reading of the tests that changed with the work on speed
+- [2466](decisions/2466-main-job-after-the-work-on-limits.md) 2466: The main job on one machine after the work on limits
 
 ### Operation
 
@@ -746,3 +759,22 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2091](bugs/2091-early-writeback-in-a-test.md) A test's stores were written back before its write was cancelled
 - [2092](bugs/2092-test-of-a-blocked-move-raced-its-handover.md) The test of a blocked move raced the move's handover
 - [2094](bugs/2094-hang-timeout-under-the-thread-sanitizer.md) A test's hang timeout was too short for ThreadSanitizer (no bug)
+- [2301](bugs/2301-slow-node-filled-the-pool.md) A slow node's debt of copies filled the pool
+- [2320](bugs/2320-slow-links-stayed-unmarked.md) Two links of 1 Gbit/s were never marked, and equal disks were
+- [2340](bugs/2340-unbounded-log-of-a-follower.md) 2340: A returning node used several times `node.memory`
+- [2341](bugs/2341-epoch-with-many-shards.md) 2341: A GC epoch took memory for each pair of shards
+- [2342](bugs/2342-dropped-copies-among-live-ones.md) 2342: Dropped fourth copies stayed in containers
+- [2362](bugs/2362-failed-hosts-stall-the-replay-schedule.md) Hosts that failed during a storm stalled the other replays
+- [2400](bugs/2400-a-renamed-small-file-had-no-name.md) A synced and renamed small file had no name while its host was down
+- [2420](bugs/2420-appends-refused-beside-readers.md) Plain appends got EINTR beside readers, before Linux 7.3
+- [2421](bugs/2421-sole-writer-detaches-a-pinned-page.md) A sole writer's write lost a direct read into a mapping, on Linux 7.3
+- [2422](bugs/2422-aligned-ring-calls-reuse-the-position.md) Aligned io_uring calls at the offset -1 repeated or overwrote bytes
+- [2423](bugs/2423-read-gets-estale-beside-a-waiting-truncation.md) A read got ESTALE while a truncation waited on its host
+- [2424](bugs/2424-two-kernel-seeds-with-estale.md) Two kernel seeds gave a path walk ESTALE (open)
+- [2440](bugs/2440-confirm-disk-gave-up-a-starting-node.md) `confirm-disk` gave up a node that was opening its store
+- [2441](bugs/2441-mapped-stores-exhausted-the-reserve.md) One job's mapped stores exhausted a full pool's reserve, and exceeded its quota without bound
+- [2443](bugs/2443-a-journal-in-memory-was-accepted.md) A journal on tmpfs was accepted
+- [2444](bugs/2444-a-journal-needed-fallocate.md) No journal could be created without `fallocate`
+- [2462](bugs/2462-lost-reply-of-node-add.md) A pool of one node stayed unavailable after an interrupted `node add`
+- [2464](bugs/2464-gap-in-the-limit-of-duplicates.md) The limit on a backlog of duplicates lapsed every 3 s
+- [2465](bugs/2465-probes-on-a-very-slow-link.md) An upload never ended on a link of 32 KiB/s
