@@ -1,6 +1,6 @@
 # A sole writer's write lost a direct read into a mapping, on Linux 7.3
 
-**Found by** an independent reader (a model) of the journal's accepted costs. [1360](../decisions/1360-untracked-readers-and-the-sole-writer.md) made a file's only write-only descriptor direct on kernels with synchronous direct I/O.
+**Found by** an independent reader (a model) of the journal's accepted costs. [1360](../decisions/1360-untracked-readers.md) made a file's only write-only descriptor direct on kernels with synchronous direct I/O.
 If another descriptor then mapped the file, and an `O_DIRECT` read had pinned a page of that mapping, an ordinary `write` to that page lost the read's bytes. Release 0.3.0 kept them.
 
 **Cause.** The kernel drops the pages of a direct write before it sends a request, and a descriptor's mode is fixed at its open.

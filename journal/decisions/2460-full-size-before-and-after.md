@@ -92,6 +92,6 @@ Other hosts read 31 million of the chunks back without an error. No `fsck` ran. 
 
 ## What stands in the way
 
-- **Equal shares.** Hashes give every node the same share, so the slowest node's chain sets a limit of 1.5 to 2.9 times the one above. Only the bypass of late followers beats that, and it leaves the debt that settling must pay.
+- **Equal shares.** Hashes give every node the same share, so the slowest node's chain sets a limit of 1.5 to 2.8 times the one above. Only the bypass of late followers beats that, and it leaves the debt that settling must pay.
 - **The tunnels.** With all queues full a node received 280 MB/s, against 345 on the bare path. That alone is 1.23.
 - **A storm without spare time** is the same write path, so scheduling it cannot help.
