@@ -88,7 +88,7 @@ class SaturatedPoolTest : public OpenFileFixture<SimulationTest> {
     EXPECT_EQ(copy_count, 3 * status.totals.chunk_count);
   }
 
-  SimulatedNode& weak_node_ = cluster_.nodes()[4];
+  SimulatedNode& weak_node_ = cluster_.nodes()[std::min<size_t>(4, cluster_.nodes().size() - 1)];
   std::mt19937_64 generator_{random_.Generate()};
   std::vector<TestFile> files_;
   bool is_stopped_ = false;
