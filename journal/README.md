@@ -778,3 +778,4 @@ conclusion. **Open** gives a bug's state when the entry was written; [known issu
 - [2462](bugs/2462-lost-reply-of-node-add.md) A pool of one node stayed unavailable after an interrupted `node add`
 - [2464](bugs/2464-gap-in-the-limit-of-duplicates.md) The limit on a backlog of duplicates lapsed every 3 s
 - [2465](bugs/2465-probes-on-a-very-slow-link.md) An upload never ended on a link of 32 KiB/s
+- [2467](bugs/2467-undetected-mutation.md) The simulator no longer detects one mutation
